@@ -31,4 +31,4 @@ The last option would slow every decision to spare one member's standing after a
 ## What does hold
 
 The order is unharmed, the other members go on deciding, and nobody else is convicted: `a_rollback_that_signs_twice_in_a_stall_harms_no_order_and_convicts_nobody_else`, in eight simulated stories.
-`tidewatch status` at the expelled member names a restored snapshot as a cause, and says to have the stewards readmit it: `leads_cases.snapshot_in_a_stall_harms_no_order_and_its_operator_is_told`, on real processes.
+`tidewatch status` at the expelled member names a restored snapshot as a cause, and says to have the stewards readmit it: `suspected_losses.snapshot_in_a_stall_harms_no_order_and_its_operator_is_told`, on real processes.

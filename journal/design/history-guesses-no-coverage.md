@@ -59,5 +59,5 @@ A real node draws its seed from the kernel. The rig now has a seed of its own, a
 - A key that no bridge wrote gets a needless gap for its author's unset clock.
 - A node whose clock is over 30 s slow now sees its own readings as dated ahead, as it already saw all others', and calls those with an age limit stale.
 
-**Tests.** `tests/cases/history_coverage.py`, `logbook_cases.export_ends_in_the_outage_of_one_of_many_quiet_devices`, and in `crates/observed/tests/replication/standing.rs`,
+**Tests.** `tests/cases/history_coverage.py`, `history_gaps.export_ends_in_the_outage_of_one_of_many_quiet_devices`, and in `crates/observed/tests/replication/standing.rs`,
 `what_a_slow_clock_wrote_is_in_its_true_span_or_a_gap_though_it_never_fell_behind_its_last_write` and `a_lost_disks_gap_is_listed_by_when_its_member_is_no_longer_absent`.

@@ -13,8 +13,8 @@ import time
 
 import edges
 from edges import until, within
+from first_week import cut, found, kinds, prometheus
 from people import keys
-from week_cases import cut, found, kinds, prometheus
 
 CASES = {}
 

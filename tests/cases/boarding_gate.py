@@ -25,7 +25,7 @@ from boarding_cases import (
     with_a_bridge,
 )
 from edges import SAM, WORDS, until, within
-from field_cases import Link
+from field_gateways import Link
 
 CASES = {}
 NO_WORD = {"safe": False, "permit": 409, "state": "no_word", "alarms": []}

@@ -12,7 +12,7 @@ import edges
 from bridges import follow_wind, metric, send_metrics
 from connectors_cases import FALSE, MAP, lines, passes_for_good, prove_dead, retractions, shown, true_for
 from edges import WORDS, until, within
-from field_cases import Link
+from field_gateways import Link
 
 CASES = {}
 CONNACK, PUBLISH, SUBACK = 2, 3, 9

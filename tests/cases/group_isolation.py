@@ -12,6 +12,7 @@ import sys
 import edges
 from boarding_cases import plant_answers
 from edges import until
+from first_week import sheets
 from names_in_a_cut import cut_off_the_vessel
 from people import expect
 from stop_work import (
@@ -29,7 +30,6 @@ from stop_work import (
     says,
     view,
 )
-from week_cases import sheets
 
 CASES = {}
 STRING = ["T040", "T041", "T042"]

@@ -7,10 +7,10 @@ from functools import partial
 
 import restores
 import streams
+from bridge_history import stamp
 from connectors_cases import MAP
-from logbook_cases import all_cover, listed_gaps, quiet_moment, say_gas, shown
-from plumb_cases import GAS, HOUR, exported
-from recall_cases import stamp
+from history_clock_steps import GAS, HOUR, exported
+from history_gaps import all_cover, listed_gaps, quiet_moment, say_gas, shown
 from restores import AUTHOR, set_clocks, start_with_clock
 from streams import until
 

@@ -7,8 +7,8 @@ import sys
 
 import edges
 from edges import until, within
+from first_week import cut, found, locks
 from people import expect, keys
-from week_cases import cut, found, locks
 
 CASES = {}
 

@@ -10,8 +10,8 @@ import boarding_cases
 import people
 from boarding_cases import PEOPLE, TURBINES, await_safe, change_register, never_safe, send_crew
 from edges import SAM, until, within
-from ladder_cases import says_not_isolated_in_the_cut
-from shift_cases import fourth_node_cut_off
+from isolation_topics import says_not_isolated_in_the_cut
+from settings_and_keys import fourth_node_cut_off
 
 CASES = {}
 EXTENSION = b"\xa1\x63uvm\x81\x83\x02\x04\x02"

@@ -9,7 +9,7 @@ import time
 
 import edges
 from edges import start_opcua, until, within
-from field_cases import prove_dead, retractions
+from field_gateways import prove_dead, retractions
 from opcua_rig import (
     UNSET_CLOCK,
     WORD,

@@ -11,7 +11,7 @@ from itertools import pairwise
 
 import edges
 from edges import until, within
-from field_cases import passes_for_good, shown
+from field_gateways import passes_for_good, shown
 from opcua_rig import GAS, READINGS, add_cases, follow, have, source, start_server
 
 CASES = {}

@@ -15,9 +15,9 @@ import edges
 from boarding_cases import TURBINES, await_safe, change_register
 from connectors_cases import FALSE, MAP, lines, prove_dead, retractions, true_for
 from edges import WORDS, until, within
-from field_cases import Link
-from ladder_cases import await_a_permit, await_the_last_repeat, has_been_retracted
-from leads_cases import never_safe, plant_says_not_isolated
+from field_gateways import Link
+from isolation_topics import await_a_permit, await_the_last_repeat, has_been_retracted
+from suspected_losses import never_safe, plant_says_not_isolated
 
 CASES = {}
 PUBACK, SUBACK = 4, 9

@@ -10,10 +10,10 @@ import sys
 
 import edges
 from edges import until
+from first_week import sheets
 from names_in_a_cut import cut_off_the_vessel
 from people import enact, expect, passkey
 from stop_work import FAILED, FINAL, HEADER, PENDING, REFUSED, attempt, do, found, restart, says
-from week_cases import sheets
 
 CASES = {}
 PEOPLE = "name,full_name,role,crew\n"

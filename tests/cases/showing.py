@@ -8,8 +8,8 @@ import time
 
 import interests
 from edges import until, within
-from leads_cases import islands, reaches, save, shown
 from outside import Fleet
+from suspected_losses import islands, reaches, save, shown
 
 Verdict = tuple[bool, str]
 

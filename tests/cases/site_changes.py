@@ -38,7 +38,7 @@ from boarding_cases import (
     with_a_bridge,
 )
 from edges import ADA, SAM, WORDS, until, within
-from field_cases import Link
+from field_gateways import Link
 
 CASES = {}
 FALSE = b'{"isolated":false}'

@@ -11,7 +11,7 @@ import json
 import sys
 
 import edges
-import week_cases
+import first_week
 from alarm_pages import Receiver, notify
 from edges import until
 from names_in_a_cut import cut_off_the_vessel
@@ -29,7 +29,7 @@ def case(story):
 
 
 def found(site, turbines=TURBINES):
-    week_cases.found(site, {**week_cases.REGISTER, "turbines.csv": turbines})
+    first_week.found(site, {**first_week.REGISTER, "turbines.csv": turbines})
 
 
 def attempt(site, line, node="p001"):

@@ -12,11 +12,11 @@ import time
 from pathlib import Path
 
 import edges
+from bridge_history import SHARED, await_value, connect, level, say, stamp
 from bridges import Meddler, follow_wind, metric, send_metrics
 from connectors_cases import MAP, passes_for_good, shown
 from edges import field, until, within
-from field_cases import Tower
-from recall_cases import SHARED, await_value, connect, level, say, stamp
+from field_gateways import Tower
 
 CASES = {}
 

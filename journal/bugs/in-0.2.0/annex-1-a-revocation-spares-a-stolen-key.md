@@ -12,4 +12,4 @@ Such a node knows only the old key, and dates by a time that the fleet has surel
 
 **Fix.** A node that can't be sure of its date names no key, and such a revocation ends any.
 
-**Test.** `annex_cases.revocation_after_a_restart_in_a_cut_spares_a_stolen_key`.
+**Test.** `revocations_after_restarts.revocation_after_a_restart_in_a_cut_spares_a_stolen_key`.

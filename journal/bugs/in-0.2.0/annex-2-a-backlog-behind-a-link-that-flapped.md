@@ -14,4 +14,4 @@ Two other cures were argued, and not built. To leave out words that come togethe
 
 **Cost.** A plant that has lately quickened is judged by its former pace for some minutes.
 
-**Test.** `annex_plant_cases.backlog_trickles_in_after_its_link_flapped` and `nor_is_it_if_a_stall_had_brought_the_plants_last_words_together`.
+**Test.** `plant_backlogs.backlog_trickles_in_after_its_link_flapped` and `nor_is_it_if_a_stall_had_brought_the_plants_last_words_together`.

@@ -13,4 +13,4 @@ At af10e6cf there was a gap, but only of the 15 ms of the new birth.
 
 **Cost.** An edge node on its first connection that is born again unasked, or answers late, leaves a gap from its last readings.
 
-**Test.** `annex_plant_cases.edge_node_that_loses_power_leaves_no_gap` and `a_birth_under_a_first_number_goes_on_with_the_last_only_if_it_was_asked_for`.
+**Test.** `plant_backlogs.edge_node_that_loses_power_leaves_no_gap` and `a_birth_under_a_first_number_goes_on_with_the_last_only_if_it_was_asked_for`.

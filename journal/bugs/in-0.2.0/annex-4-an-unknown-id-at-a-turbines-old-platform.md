@@ -12,4 +12,4 @@
 
 **Cost.** A slip in an id bars more turbines: those that left its node within 30 days, and any live lockout that the register does not list.
 
-**Tests.** `annex_cases.old_platform_retracts_by_an_id_that_nobody_knows`, `bars::so_it_can_by_an_id_that_nobody_knows` and `words::a_word_from_before_the_register_can_still_be_taken_back`.
+**Tests.** `revocations_after_restarts.old_platform_retracts_by_an_id_that_nobody_knows`, `bars::so_it_can_by_an_id_that_nobody_knows` and `words::a_word_from_before_the_register_can_still_be_taken_back`.

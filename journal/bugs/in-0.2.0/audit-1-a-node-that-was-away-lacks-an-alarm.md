@@ -10,4 +10,4 @@
 
 **Fix.** The reader says up to which position it has missed nothing. An answer waits up to 2 s for that to reach the ledger's, and is otherwise not `current`.
 
-**Test.** `audit_cases.node_that_was_away_lacks_an_unheeded_alarm`.
+**Test.** `alarms_on_bad_disks.node_that_was_away_lacks_an_unheeded_alarm`.

@@ -10,4 +10,4 @@
 
 **Fix.** A node counts what is left of the 12 hours by its uptime. As it starts, it moves each entry's date by the settings of the time that followed it.
 
-**Test.** `audit_cases.setting_the_time_ends_an_unheeded_alarm`.
+**Test.** `alarms_on_bad_disks.setting_the_time_ends_an_unheeded_alarm`.

@@ -10,4 +10,4 @@
 
 **Fix.** Only a NOT isolated that bars the same turbine ends the alarm. One under a name or an id that means no turbine now stands for its whole 12 hours, even if its speaker has found the right name.
 
-**Test.** `audit_cases.word_for_another_turbine_ends_an_unheeded_alarm`.
+**Test.** `alarms_on_bad_disks.word_for_another_turbine_ends_an_unheeded_alarm`.

@@ -10,4 +10,4 @@
 
 **Fix.** Repeats of one word by one speaker take one place. A member's people have 32 places, and its plants 32 others. Past that the latest alarm says that there are more, and only its time ends it.
 
-**Test.** `audit_cases.repeats_push_out_an_unheeded_alarm`.
+**Test.** `alarms_on_bad_disks.repeats_push_out_an_unheeded_alarm`.

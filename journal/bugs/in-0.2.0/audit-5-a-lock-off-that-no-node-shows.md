@@ -10,6 +10,6 @@
 
 **Fix.** `Node::in_doubt` has the node's own proposals whose flush has failed, or has hung for 10 s. `/v1/pending` lists them with a `detail` that says so. By id or key the answer is 503 `disk_failed`, since a record would be taken for saved and a 404 for never. The command and the console now say to look at the same node: one that is dead or cut off hides a saved proposal from the others in the same way.
 
-**Test.** `audit_cases.lock_off_that_no_node_shows_is_granted_later`, `a_proposal_whose_flush_fails_or_hangs_is_in_doubt_until_it_is_saved`.
+**Test.** `alarms_on_bad_disks.lock_off_that_no_node_shows_is_granted_later`, `a_proposal_whose_flush_fails_or_hangs_is_in_doubt_until_it_is_saved`.
 
 **Cost.** It is shown, but can't be withdrawn until the disk is sound. To drop it at the next start was no option: that start can't tell it from one that was confirmed.

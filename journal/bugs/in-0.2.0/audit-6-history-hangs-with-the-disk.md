@@ -10,6 +10,6 @@
 
 **Fix.** With `stale`, history, trends and exports stop waiting once the disk has failed or has hung for 5 s, as a read of values does. They give what the disk has, and list the whole span as a gap.
 
-**Test.** `audit_cases.history_hangs_with_the_disk`.
+**Test.** `alarms_on_bad_disks.history_hangs_with_the_disk`.
 
 **Cost.** The gap is wider than what is missing.

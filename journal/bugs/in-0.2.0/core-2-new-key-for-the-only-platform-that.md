@@ -8,6 +8,6 @@ Found by an independent tester of rounds and keys.
 
 **Fix.** A key keeps its links until the certificate that retires it. A member that then meets the old key gives it that succession, and a node switches as soon as its own chain names its next key. See [the design](../../design/keys-and-dials-on-any-graph.md).
 
-**Tests.** `core_cases.new_key_for_the_only_platform_that_is_up`, `core_cases.new_key_for_the_platform_that_joins_the_rest`, `the_only_platform_that_is_up_gets_a_new_key`, `the_hub_of_a_star_gets_a_new_key_though_all_restart_as_the_epoch_ends`.
+**Tests.** `stalled_fleets.new_key_for_the_only_platform_that_is_up`, `stalled_fleets.new_key_for_the_platform_that_joins_the_rest`, `the_only_platform_that_is_up_gets_a_new_key`, `the_hub_of_a_star_gets_a_new_key_though_all_restart_as_the_epoch_ends`.
 
 **Cost.** A stolen or expelled key is a neighbour for a round or two more.

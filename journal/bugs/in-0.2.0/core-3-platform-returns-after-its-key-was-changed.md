@@ -8,6 +8,6 @@ Found by an independent tester of rounds and keys.
 
 **Fix.** A caller whose key may not link is taken as a visitor, and successions pass whichever way is needed. See [the design](../../design/keys-and-dials-on-any-graph.md).
 
-**Tests.** `core_cases.platform_returns_after_its_key_was_changed`, `core_cases.platform_returns_after_the_vessels_keys_were_changed`, `a_platform_learns_from_its_callers_of_the_keys_that_changed_while_it_was_dark`, `a_platform_that_only_live_vessels_can_reach_is_told_of_its_new_key`.
+**Tests.** `stalled_fleets.platform_returns_after_its_key_was_changed`, `stalled_fleets.platform_returns_after_the_vessels_keys_were_changed`, `a_platform_learns_from_its_callers_of_the_keys_that_changed_while_it_was_dark`, `a_platform_that_only_live_vessels_can_reach_is_told_of_its_new_key`.
 
 **Cost.** A node that is not current reads a bounded amount from strangers.

@@ -8,6 +8,6 @@ Found by an independent tester of rounds and keys.
 
 **Fix.** After four rounds with no head every node, voter or not, asks for the first-ranked candidacy and that of the first who is heard. A node to which pushes bring no quorum also has lifelines, which pass on all events. See [the slow path](../../design/the-slow-path.md).
 
-**Tests.** `core_cases.no_head_when_the_relay_dies`, `core_cases.no_head_behind_a_platform_with_a_full_disk`, and the story `heads_go_on_through_a_platform_with_no_vote_when_the_relay_dies`.
+**Tests.** `stalled_fleets.no_head_when_the_relay_dies`, `stalled_fleets.no_head_behind_a_platform_with_a_full_disk`, and the story `heads_go_on_through_a_platform_with_no_vote_when_the_relay_dies`.
 
 **Cost.** Two more wants a round while candidacies go astray, and up to a fifth of the uplink while lifelines are open.

@@ -8,6 +8,6 @@ Found by an independent tester of rounds and keys.
 
 **Fix.** A marker that the grid has not carried is signed, and goes to every neighbour in turn as a *plea*. See [the slow path](../../design/the-slow-path.md).
 
-**Tests.** `core_cases.vessel_restarts_behind_a_platform_with_no_weight`, `core_cases.vessel_with_no_weight_when_one_platform_dies`, the story `a_node_whose_neighbour_neither_votes_nor_relays_is_heard`, and those of `pleas.rs`.
+**Tests.** `stalled_fleets.vessel_restarts_behind_a_platform_with_no_weight`, `stalled_fleets.vessel_with_no_weight_when_one_platform_dies`, the story `a_node_whose_neighbour_neither_votes_nor_relays_is_heard`, and those of `pleas.rs`.
 
 **Cost.** A new kind of message, which a node of 0.2.0 does not pass on. Each plea costs every node one check.

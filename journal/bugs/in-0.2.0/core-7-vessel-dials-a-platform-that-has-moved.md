@@ -8,6 +8,6 @@ Found by an independent tester of rounds and keys.
 
 **Fix.** Dials to a dark member have their own count, so other dials leave no debt there. A node with no quorum has a floor of dials, and where members answered is saved. See [the design](../../design/keys-and-dials-on-any-graph.md).
 
-**Tests.** `core_cases.vessel_dials_a_platform_that_has_moved`, `a_node_with_no_quorum_dials_every_listed_address_in_turn_and_slowly`.
+**Tests.** `stalled_fleets.vessel_dials_a_platform_that_has_moved`, `a_node_with_no_quorum_dials_every_listed_address_in_turn_and_slowly`.
 
 **Cost.** As [links-3](links-3-standbys-return-after-an-outage.md).

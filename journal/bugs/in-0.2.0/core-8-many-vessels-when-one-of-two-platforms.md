@@ -8,6 +8,6 @@ Found by an independent tester of rounds and keys.
 
 **Fix.** A caller that was turned away or shed, and comes back with no other route, gets in over the cap, up to four times that. A metered node does not shed it again. See [the design](../../design/keys-and-dials-on-any-graph.md).
 
-**Tests.** `core_cases.many_vessels_when_one_of_two_platforms_dies`, `the_last_platform_takes_every_vessel_even_if_its_bytes_are_dear`.
+**Tests.** `stalled_fleets.many_vessels_when_one_of_two_platforms_dies`, `the_last_platform_takes_every_vessel_even_if_its_bytes_are_dear`.
 
 **Cost.** Liars can take those places too. A link that is truly too thin still sheds them.

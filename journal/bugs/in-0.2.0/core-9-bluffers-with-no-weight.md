@@ -11,6 +11,6 @@ That shows a round which had no quorum at some moment. Whoever had claimed to be
 
 To disbelieve a claim that "brought no round" was not taken, since a thin link brings none either.
 
-**Tests.** `core_cases.bluffers_with_no_weight`, and the story `neighbours_that_claim_to_be_ahead_do_not_slow_the_rounds`.
+**Tests.** `stalled_fleets.bluffers_with_no_weight`, and the story `neighbours_that_claim_to_be_ahead_do_not_slow_the_rounds`.
 
 **Cost.** None on the wire. Until its first proof a node still counts heads. Liars with half of the weight among a node's neighbours, who claim only three rounds more, may escape the proof.

@@ -8,6 +8,6 @@
 
 **Fix.** [A blank takes nothing away](../../design/a-blank-takes-nothing-away.md), for crews and people too.
 
-**Test.** `field_cases.sheet_of_positions_alone`, `no_blank_takes_a_platform_or_its_word_away`, `a_blank_in_a_row_does_not_undo_a_change_that_overtook_its_draft`.
+**Test.** `field_gateways.sheet_of_positions_alone`, `no_blank_takes_a_platform_or_its_word_away`, `a_blank_in_a_row_does_not_undo_a_change_that_overtook_its_draft`.
 
 **Cost.** An empty cell no longer clears a value: `none` does. A row with no platform is drafted only at a live node.

@@ -8,6 +8,6 @@ Found by an independent tester of plants and gateways in the field.
 
 **Fix.** Twice a second it reads 100 variables, browses one folder and compares the namespaces. A value that differs for 10 s with nothing notified is saved, and any difference takes a new session. Those are paced, since a server with a deadband never agrees with itself.
 
-**Test.** `field_cases.program_that_is_loaded_again`, `program_that_is_loaded_again_and_says_so` and `variable_that_comes_late`.
+**Test.** `field_gateways.program_that_is_loaded_again`, `program_that_is_loaded_again_and_says_so` and `variable_that_comes_late`.
 
 **Cost.** Up to 200 reads a second at each source. A frozen value is found on its second reading, so by calculation within 100 s among 10,000 variables.

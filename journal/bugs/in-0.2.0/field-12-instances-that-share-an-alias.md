@@ -8,6 +8,6 @@ Found by an independent tester of plants and gateways in the field.
 
 **Fix.** An alias is looked up within its template. If it still fits several, each is marked bad.
 
-**Test.** `field_cases.instances_that_share_an_alias`, and a test beside the code.
+**Test.** `field_gateways.instances_that_share_an_alias`, and a test beside the code.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by an independent tester of plants and gateways in the field.
 
 **Fix.** Each language's spelling of NaN and infinity is a null, wherever it stands.
 
-**Test.** `field_cases.nan_in_quotes`, and `a_nan_is_known_in_each_languages_spelling`.
+**Test.** `field_gateways.nan_in_quotes`, and `a_nan_is_known_in_each_languages_spelling`.
 
 **Cost.** Those words can't be saved as texts.

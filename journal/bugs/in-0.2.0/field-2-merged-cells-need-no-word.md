@@ -8,6 +8,6 @@
 
 **Fix.** A new turbine's row must name a platform, or say `none` or `false`.
 
-**Test.** `field_cases.merged_cells`, `a_new_turbine_under_merged_cells_is_refused`.
+**Test.** `field_gateways.merged_cells`, `a_new_turbine_under_merged_cells_is_refused`.
 
 **Cost.** A sheet of turbines with no platforms needs one more column.

@@ -8,6 +8,6 @@ Found by an independent tester of plants and gateways in the field.
 
 **Fix.** Whatever is not an exact `true` is searched for a `false` as bytes, and binary or oversized payloads count as one. Taking everything unreadable for `false`, as the API does, would let a controller's will end a proving.
 
-**Test.** `field_cases.false_with_a_reason_in_latin_1` and its three fellows, and `a_false_is_found_whatever_is_around_it`.
+**Test.** `field_gateways.false_with_a_reason_in_latin_1` and its three fellows, and `a_false_is_found_whatever_is_around_it`.
 
 **Cost.** A will of `0` or `off` retracts. A `false` whose `quality` is bad is now silence.

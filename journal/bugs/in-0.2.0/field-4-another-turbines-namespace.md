@@ -8,6 +8,6 @@ Found by an independent tester of plants and gateways in the field.
 
 **Fix.** A number above 1 is refused, and a URI is resolved around each read. Pinning the URI at first sight was rejected: the first sight may already be the wrong one.
 
-**Test.** `field_cases.namespaces_in_another_order`.
+**Test.** `field_gateways.namespaces_in_another_order`.
 
 **Cost.** Settings with `ns=` must be changed before the upgrade. One more small read twice a second.

@@ -8,6 +8,6 @@ Found by an independent tester of plants and gateways in the field.
 
 **Fix.** A `true` needs plain Good. A status from 1 to 255 is read by Classic's table, for readings too.
 
-**Test.** `field_cases.true_that_is_forced`, `classic_comm_failure_as_a_status`, and `a_true_counts_only_if_it_is_plainly_good`.
+**Test.** `field_gateways.true_that_is_forced`, `classic_comm_failure_as_a_status`, and `a_true_counts_only_if_it_is_plainly_good`.
 
 **Cost.** None.

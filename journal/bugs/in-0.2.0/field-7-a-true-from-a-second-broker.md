@@ -8,7 +8,7 @@ Found by an independent tester of plants and gateways in the field.
 
 **Fix.** After a silence a `true` counts only once the plant has gone on, or if what it names is new. Retain flags are asked for as published. See [the design](../../design/what-a-bridge-owes.md), also for what this can't tell.
 
-**Test.** `field_cases.true_queued_in_a_second_broker`, `true_retained_in_a_second_broker`, and `a_backlog_from_another_broker_is_no_word_and_a_living_plants_next_is`.
+**Test.** `field_gateways.true_queued_in_a_second_broker`, `true_retained_in_a_second_broker`, and `a_backlog_from_another_broker_is_no_word_and_a_living_plants_next_is`.
 
 **Cost.** One of the plant's periods after a gap. A plant that retains each `true`, against the guide, is `unknown` 50 s after its lockout.
 

@@ -8,6 +8,6 @@ Found by an independent tester of plants and gateways in the field.
 
 **Fix.** Behind the connection's probe it is live. Before that it is old only if no other flagged message follows it, since a subscription brings one.
 
-**Test.** `field_cases.live_false_that_is_flagged_as_retained`, and `a_false_with_the_retain_flag_retracts_though_it_is_the_subscriptions_own`.
+**Test.** `field_gateways.live_false_that_is_flagged_as_retained`, and `a_false_with_the_retain_flag_retracts_though_it_is_the_subscriptions_own`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by an independent tester of plants and gateways in the field.
 
 **Fix.** Any death makes the values stale. One of another number keeps the aliases and asks for a birth, which a living edge node gives at once.
 
-**Test.** `field_cases.edge_node_that_shuts_down`.
+**Test.** `field_gateways.edge_node_that_shuts_down`.
 
 **Cost.** A late will takes a rebirth.

@@ -8,7 +8,7 @@ Found by an independent tester of floods.
 
 **Fix.** Others' cells of a large shared key stay unpacked between writes, with an index of their tombstones, and only those that have changed are unpacked again. A node whose writes have waited long answers 429 `overloaded`. [The design](../../design/a-write-costs-what-it-touches.md) has the figures.
 
-**Test.** `flood_cases.shared_alarms_slow_every_write`, and `what_is_kept_is_what_unpacking_would_give_and_only_changed_cells_are_unpacked` and `a_node_that_is_behind_refuses_at_once_and_takes_writes_again_when_it_is_not`.
+**Test.** `shared_alarm_sets.shared_alarms_slow_every_write`, and `what_is_kept_is_what_unpacking_would_give_and_only_changed_cells_are_unpacked` and `a_node_that_is_behind_refuses_at_once_and_takes_writes_again_when_it_is_not`.
 
 **Cost.** Up to 32 MiB beside the key that was written last, until a minute after the last write.
 

@@ -10,6 +10,6 @@
 
 **Fix.** A `false` is for every turbine that its topic or any of its levels may mean, unless the topic is spelt exactly as a row of the register.
 
-**Test.** `gangway_cases.false_of_a_numbered_isolator`.
+**Test.** `isolation_withdrawals.false_of_a_numbered_isolator`.
 
 **Cost.** A plant that calls `WF1/T01` by another spelling also retracts this platform's `T01`.

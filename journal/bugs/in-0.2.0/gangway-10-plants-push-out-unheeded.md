@@ -10,4 +10,4 @@
 
 **Fix.** Repeats of one word by one speaker take one place. A member's people have 32 places, and its plants 32 others. Past that the latest alarm says that there are more, and only its time ends it.
 
-**Test.** `gangway_cases.other_platforms_plants_push_out_a_persons_unheeded`.
+**Test.** `isolation_withdrawals.other_platforms_plants_push_out_a_persons_unheeded`.

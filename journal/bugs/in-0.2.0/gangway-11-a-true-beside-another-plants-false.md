@@ -10,4 +10,4 @@
 
 **Fix.** As [gangway-3](gangway-3-a-second-plant-that-died-first.md): a plant whose last word is `false` breaks its link under another plant's word. A word by hand still answers a `false` that came before it, until the plant's next, since its operator names that retraction.
 
-**Test.** `gangway_cases.one_plants_true_beside_anothers_false`.
+**Test.** `isolation_withdrawals.one_plants_true_beside_anothers_false`.

@@ -10,4 +10,4 @@
 
 **Fix.** It judges the permit again every second.
 
-**Test.** `gangway_cases.checker_that_is_left_open_keeps_a_permit_young`.
+**Test.** `isolation_withdrawals.checker_that_is_left_open_keeps_a_permit_young`.

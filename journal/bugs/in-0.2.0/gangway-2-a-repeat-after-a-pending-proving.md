@@ -10,6 +10,6 @@
 
 **Fix.** Once a plant that has repeated its `false` is silent for 20 s, or its bridge stops, its last word is ordered after all. No proving from before that word names that retraction. A `true` that counts makes this needless.
 
-**Test.** `gangway_cases.plant_says_not_isolated_while_a_proving_is_pending`. Also `a_plants_last_repeat_is_ordered_once_it_falls_silent_or_its_bridge_stops`.
+**Test.** `isolation_withdrawals.plant_says_not_isolated_while_a_proving_is_pending`. Also `a_plants_last_repeat_is_ordered_once_it_falls_silent_or_its_bridge_stops`.
 
 **Cost.** One more retraction whenever a running plant falls silent. A proving that is asked for within those 20 s must be asked for again.

@@ -10,4 +10,4 @@
 
 **Fix.** A plant's word carries another bridge's link only while that one hears its plant, or as a word by hand left it. So beside a dead second plant each lockout takes a word by hand. `no_plant_answers_for_another_that_is_unheard_or_says_not_isolated` has the relatives.
 
-**Test.** `gangway_cases.second_plant_is_dead_before_the_word`.
+**Test.** `isolation_withdrawals.second_plant_is_dead_before_the_word`.

@@ -10,4 +10,4 @@
 
 **Fix.** Only a NOT isolated that bars the same turbine ends the alarm. One under a name or an id that means no turbine now stands for its whole 12 hours, even if its speaker has found the right name.
 
-**Test.** `gangway_cases.word_on_another_turbine_ends_unheeded`.
+**Test.** `isolation_withdrawals.word_on_another_turbine_ends_unheeded`.

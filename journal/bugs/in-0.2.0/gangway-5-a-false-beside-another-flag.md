@@ -10,6 +10,6 @@
 
 **Fix.** No `true` hides the word `false`. It excuses a 0 or a `no` only if a field is called just `isolated`, and every field on isolation is true or null. A word is another's name only if no comma, line's end or bracket lies between, so a CSV header that ends in `quality` hides nothing either. Nor does a `reason` that is an object.
 
-**Test.** `gangway_cases.false_beside_another_flag`. Also `a_false_is_found_whatever_is_around_it`.
+**Test.** `isolation_withdrawals.false_beside_another_flag`. Also `a_false_is_found_whatever_is_around_it`.
 
 **Cost.** A `true` with a field of its own that is `false` retracts, where it was silence.

@@ -10,4 +10,4 @@
 
 **Fix.** `is_done` now names every kind of decision. A change of the register is done if its rows stand as asked, and a word or a proving if another was granted since it was asked for.
 
-**Test.** `gangway_cases.withdrawal_of_a_change_that_another_try_has_made`.
+**Test.** `isolation_withdrawals.withdrawal_of_a_change_that_another_try_has_made`.

@@ -10,4 +10,4 @@
 
 **Fix.** A like decision counts as a try only if it is pending, or was granted after this draft was begun.
 
-**Test.** `gangway_cases.withdrawn_draft_is_answered_with_an_old_decision`.
+**Test.** `isolation_withdrawals.withdrawn_draft_is_answered_with_an_old_decision`.

@@ -10,6 +10,6 @@
 
 **Fix.** A doubtful `false` ends what an earlier good one showed, unless the variable has been false all the time since. That goes for one from the subscription too.
 
-**Test.** `gangway_cases.true_answers_a_doubtful_false`. Also `a_variables_true_answers_no_retraction_of_a_doubtful_false`.
+**Test.** `isolation_withdrawals.true_answers_a_doubtful_false`. Also `a_variables_true_answers_no_retraction_of_a_doubtful_false`.
 
 **Cost.** Such a turbine takes a good `false` and a `true`, or an operator's word.

@@ -10,4 +10,4 @@
 
 **Fix.** A spelling with several readings is laid by when it gives its bar away, and bars each later row that it could mean. Such a row needs one word even if the first has long been answered.
 
-**Test.** `gangway_cases.bar_goes_to_the_first_row_that_it_could_mean`.
+**Test.** `isolation_withdrawals.bar_goes_to_the_first_row_that_it_could_mean`.

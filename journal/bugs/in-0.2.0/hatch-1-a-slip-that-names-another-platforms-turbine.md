@@ -10,4 +10,4 @@
 
 **Fix.** None yet. The node could hold each name that a bridge reports against its own rows, as it does with `plants`. That would cover both bridges.
 
-**Test.** `hatch_cases.slip_in_a_bridges_turbines_names_another_platforms` and `slip_in_an_opcua_sources_name`.
+**Test.** `isolation_bridge_settings.slip_in_a_bridges_turbines_names_another_platforms` and `slip_in_an_opcua_sources_name`.

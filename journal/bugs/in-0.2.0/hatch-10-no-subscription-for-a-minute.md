@@ -10,4 +10,4 @@
 
 **Fix.** None yet. The first failure could be tried again at once, and only later ones wait.
 
-**Test.** `hatch_cases.brief_false_after_a_server_died_as_it_was_subscribed_to`.
+**Test.** `isolation_bridge_settings.brief_false_after_a_server_died_as_it_was_subscribed_to`.

@@ -10,4 +10,4 @@
 
 **Fix.** None yet. It could look through its strangers' topics again when the first view comes, as `gain` does.
 
-**Test.** `hatch_cases.retained_false_at_the_start_of_a_bridge_with_a_slip`.
+**Test.** `isolation_bridge_settings.retained_false_at_the_start_of_a_bridge_with_a_slip`.

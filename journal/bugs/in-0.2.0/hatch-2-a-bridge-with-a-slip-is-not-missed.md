@@ -10,4 +10,4 @@
 
 **Fix.** None yet. It could report `*` while a name is sought.
 
-**Test.** `hatch_cases.bridge_with_a_slip_in_its_turbines_dies`.
+**Test.** `isolation_bridge_settings.bridge_with_a_slip_in_its_turbines_dies`.

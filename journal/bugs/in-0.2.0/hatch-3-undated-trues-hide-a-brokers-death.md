@@ -10,6 +10,6 @@
 
 **Fix.** An undated `true` that can't count is `Said::Present`. The first after any other word, a gap or a silence is a gap. Those that follow keep the new connection and show that the plant is there, so a word by hand rests on them, and no backlog renews it. `Link::Quiet` was argued, and not built: it would miss the plant's death behind a living broker.
 
-**What is left.** A word by hand that follows a will or another unreadable message, or only the first undated `true`, still rests on the bridge alone, as it did before. No cure was tried. `hatch_cases.broker_dies_after_a_word_by_hand_that_follows_a_will` is expected to fail.
+**What is left.** A word by hand that follows a will or another unreadable message, or only the first undated `true`, still rests on the bridge alone, as it did before. No cure was tried. `isolation_bridge_settings.broker_dies_after_a_word_by_hand_that_follows_a_will` is expected to fail.
 
-**Test.** `hatch_cases.broker_dies_after_a_word_by_hand_beside_undated_trues`.
+**Test.** `isolation_bridge_settings.broker_dies_after_a_word_by_hand_beside_undated_trues`.

@@ -10,4 +10,4 @@
 
 **Fix.** The bridge keeps each turbine's topics whose last message is a `false`. An empty one under a longer topic is a gap only if it clears the last of them.
 
-**Test.** `hatch_cases.one_of_two_retained_falses_is_cleared`.
+**Test.** `isolation_bridge_settings.one_of_two_retained_falses_is_cleared`.

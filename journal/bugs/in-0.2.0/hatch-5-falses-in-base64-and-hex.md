@@ -10,4 +10,4 @@
 
 **Fix.** None yet. It could drop spaces, quotes and NULs before decoding, and look for a `false` by name in whatever comes out.
 
-**Test.** `hatch_cases.falses_in_base64_and_hex`.
+**Test.** `isolation_bridge_settings.falses_in_base64_and_hex`.

@@ -10,4 +10,4 @@
 
 **Fix.** If the id failed, it also prefers a name whose outcome is unknown.
 
-**Test.** `hatch_cases.serial_number_that_bars_its_turbine_is_called_not_sent`.
+**Test.** `isolation_bridge_settings.serial_number_that_bars_its_turbine_is_called_not_sent`.

@@ -10,4 +10,4 @@
 
 **Fix.** The alarm passes over an unknown name if its author has barred a turbine by those digits as an id. To send no name once the id was taken would bring ladder-4 back, since a platform that is behind takes any id.
 
-**Test.** `hatch_cases.short_id_that_bars_its_turbine_is_called_unheeded`.
+**Test.** `isolation_bridge_settings.short_id_that_bars_its_turbine_is_called_unheeded`.

@@ -10,6 +10,6 @@
 
 **Fix.** None yet. Such a node could name her last ended key.
 
-**Test.** `hatch_cases.second_revocation_in_a_cut_ends_the_next_key`.
+**Test.** `isolation_bridge_settings.second_revocation_in_a_cut_ends_the_next_key`.
 
 **Since 0.4.0** what was left is mended: see [the time after a reboot](../../design/time-after-a-reboot.md).

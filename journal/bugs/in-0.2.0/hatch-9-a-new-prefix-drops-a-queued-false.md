@@ -10,4 +10,4 @@
 
 **Fix.** None yet. It could look for a turbine's name in the whole topic, for a `false`.
 
-**Test.** `hatch_cases.false_that_is_queued_as_the_prefix_changes`.
+**Test.** `isolation_bridge_settings.false_that_is_queued_as_the_prefix_changes`.

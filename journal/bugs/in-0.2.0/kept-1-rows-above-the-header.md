@@ -8,4 +8,4 @@
 
 **Fix.** A sheet is refused if a line above its header has several cells and could be read as a row.
 
-**Test.** `kept_cases.rows_that_were_sorted_above_the_header`.
+**Test.** `commands_and_drafts.rows_that_were_sorted_above_the_header`.

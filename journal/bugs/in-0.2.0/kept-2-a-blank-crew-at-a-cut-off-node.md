@@ -8,4 +8,4 @@
 
 **Fix.** The change is refused, since [its premise](../../design/a-change-names-what-it-replaces.md) no longer holds. Under rules 6 any blank takes a current node.
 
-**Test.** `kept_cases.blank_crew_at_a_node_that_is_cut_off`.
+**Test.** `commands_and_drafts.blank_crew_at_a_node_that_is_cut_off`.

@@ -8,4 +8,4 @@
 
 **Fix.** A motion is refused if [its premise](../../design/a-change-names-what-it-replaces.md) no longer holds. The stewards must then sign again.
 
-**Test.** `kept_cases.blank_platform_in_a_motion_that_waits`.
+**Test.** `commands_and_drafts.blank_platform_in_a_motion_that_waits`.

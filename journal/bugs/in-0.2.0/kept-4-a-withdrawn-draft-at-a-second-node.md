@@ -8,4 +8,4 @@
 
 **Fix.** The node wraps the half-signed draft in a proposal that it never sends, and the command has its signer withdraw that in the order. The receipt voids their tries everywhere. With no key it says that those stand. It costs two entries, and in a cut the command ends as pending. The console still ends only that node's drafts, and says so.
 
-**Test.** `kept_cases.withdrawn_draft_has_another_try_at_a_second_node`.
+**Test.** `commands_and_drafts.withdrawn_draft_has_another_try_at_a_second_node`.

@@ -8,4 +8,4 @@
 
 **Fix.** That route takes a `false` from a `person` token.
 
-**Test.** `kept_cases.person_says_not_isolated_at_the_turbines_path`.
+**Test.** `commands_and_drafts.person_says_not_isolated_at_the_turbines_path`.

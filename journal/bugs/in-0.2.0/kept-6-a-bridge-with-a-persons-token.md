@@ -8,4 +8,4 @@
 
 **Fix.** A bridge that will write starts only on a `telemetry` or an `operator` token.
 
-**Test.** `kept_cases.bridge_with_a_persons_token`.
+**Test.** `commands_and_drafts.bridge_with_a_persons_token`.

@@ -8,4 +8,4 @@
 
 **Fix.** The command reads a record again if it is final already. That costs one request.
 
-**Test.** `kept_cases.late_release_is_asked_for_again_under_its_key`.
+**Test.** `commands_and_drafts.late_release_is_asked_for_again_under_its_key`.

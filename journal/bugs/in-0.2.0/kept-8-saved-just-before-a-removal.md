@@ -8,7 +8,7 @@
 
 **Fix.** A node refuses from the moment that it holds a sound proposal to remove it or replace its key, or a proof against itself, and it sends its last updates at once. They travel while the fleet votes. A neighbour also judges mail by the roster that it had when the mail came, though its telemetry thread reads that later.
 
-**Test.** The case `kept_cases.adds_that_were_saved_just_before_a_removal`, and `all_that_a_linked_member_would_confirm_up_to_its_removal_reaches_the_fleet` in the simulator.
+**Test.** The case `commands_and_drafts.adds_that_were_saved_just_before_a_removal`, and `all_that_a_linked_member_would_confirm_up_to_its_removal_reaches_the_fleet` in the simulator.
 
 **Cost.** No telemetry is taken while that proposal is pending, which in a stall may be long.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A presumption holds only for the start that signs it, and for the earlier ones that it lists: those that it can see began after the original's last write. And the first write after catching up signs that nothing more of the original is to be presumed.
 
-**Test.** The case `kept_cases.originals_later_alarm_after_its_backup_loses_a_disk`, and `no_later_start_of_the_backups_ends_the_doubt_whatever_it_has_lost_and_meets_first`.
+**Test.** The case `commands_and_drafts.originals_later_alarm_after_its_backup_loses_a_disk`, and `no_later_start_of_the_backups_ends_the_doubt_whatever_it_has_lost_and_meets_first`.
 
 **Cost.** One more fact after each restore. A backup that loses a disk before it has ever caught up can leave doubt where there was none.

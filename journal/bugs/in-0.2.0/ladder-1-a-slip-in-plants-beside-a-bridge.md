@@ -10,4 +10,4 @@
 
 **Fix.** While there are strays, the node tells its bridges `*` as well, so they expect a plant for every turbine.
 
-**Test.** `ladder_cases.slip_in_plants_beside_a_bridge`.
+**Test.** `isolation_topics.slip_in_plants_beside_a_bridge`.

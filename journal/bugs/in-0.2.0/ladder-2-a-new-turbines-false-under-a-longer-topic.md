@@ -13,4 +13,4 @@ The case then showed that such a `false` stayed the plant's last word after its 
 
 **Cost.** A `false` under such a topic retracts once however old it is, as a stranger's under the plain name does.
 
-**Test.** `ladder_cases.retained_false_of_a_new_turbine_under_a_longer_topic`.
+**Test.** `isolation_topics.retained_false_of_a_new_turbine_under_a_longer_topic`.

@@ -16,4 +16,4 @@
 
 **Cost.** A will that is a lone NUL retracts. `a_will_or_a_bad_value_is_silence` had pinned that as silence, but it is also a raw `false`.
 
-**Test.** `ladder_cases.each_false_by_itself` and `a_false_is_found_whatever_is_around_it`.
+**Test.** `isolation_topics.each_false_by_itself` and `a_false_is_found_whatever_is_around_it`.

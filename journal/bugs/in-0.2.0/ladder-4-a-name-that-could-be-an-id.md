@@ -12,4 +12,4 @@
 
 **Cost.** If they were an id after all, and the node is behind, the fleet refuses the name later. That raises `unheeded` unless the id has found its turbine.
 
-**Test.** `ladder_cases.turbine_with_a_serial_number_at_a_node_that_is_behind`.
+**Test.** `isolation_topics.turbine_with_a_serial_number_at_a_node_that_is_behind`.

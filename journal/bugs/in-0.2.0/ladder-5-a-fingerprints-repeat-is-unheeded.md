@@ -10,4 +10,4 @@
 
 **Fix.** Rules 7 ask the same search that finds a retraction's signer whether the signature has served. That covers ended keys too.
 
-**Test.** `ladder_cases.new_keys_not_isolated_is_called_unheeded` and `upgraded::a_key_that_its_node_does_not_know_retracts_once`.
+**Test.** `isolation_topics.new_keys_not_isolated_is_called_unheeded` and `upgraded::a_key_that_its_node_does_not_know_retracts_once`.

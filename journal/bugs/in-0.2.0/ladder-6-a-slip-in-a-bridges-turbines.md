@@ -12,4 +12,4 @@
 
 **Cost.** Until the name is put right, it also retracts for the platform's other turbines that say `false` under its prefix.
 
-**Test.** `ladder_cases.slip_in_a_bridges_turbines` and `slip_in_a_bridges_turbines_with_longer_topics`.
+**Test.** `isolation_topics.slip_in_a_bridges_turbines` and `slip_in_a_bridges_turbines_with_longer_topics`.

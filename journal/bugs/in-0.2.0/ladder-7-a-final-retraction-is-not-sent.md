@@ -10,4 +10,4 @@
 
 **Fix.** The draft names it as `sent_ahead`, and the console follows that if no signature has left its page. To give it as the draft's `decision` would have closed the draft to a signature, which another platform's turbine needs. A first try took the id from the answer to saving it, and failed: a node whose register lacks the turbine answers `sent_unsaved`, with no id. It is now found among what is pending.
 
-**Test.** `ladder_cases.console_calls_a_final_not_isolated_not_sent`.
+**Test.** `isolation_topics.console_calls_a_final_not_isolated_not_sent`.

@@ -8,6 +8,6 @@ Found by an independent tester of suspected faults.
 
 **Fix.** A name that needs escaping goes in the query, as `?turbine=`.
 
-**Test.** `leads_cases.not_isolated_for_a_name_with_a_slash_behind_nginx`.
+**Test.** `suspected_losses.not_isolated_for_a_name_with_a_slash_behind_nginx`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@ Found by an independent tester of the earlier testers' leads.
 
 **Fix.** An excerpt is flushed before it is shown, and a read that shows something of one has the whole snapshot fetched and waits for that. In a known cut the vessel fetches it unasked. At first it did so only then, which lost an alarm that came before the routes showed the cut. See [the design](../../design/kept-before-it-is-shown.md).
 
-**Test.** The cases `leads_cases.alarm_that_a_vessel_with_interests_showed_is_lost`, `showing.an_alarm_shown_ten_seconds_into_a_cut_reaches_the_fleet` and `an_alarm_shown_as_a_cut_begins_reaches_the_fleet`, and `replication/showing.rs`.
+**Test.** The cases `suspected_losses.alarm_that_a_vessel_with_interests_showed_is_lost`, `showing.an_alarm_shown_ten_seconds_into_a_cut_reaches_the_fleet` and `an_alarm_shown_as_a_cut_begins_reaches_the_fleet`, and `replication/showing.rs`.
 
 **Cost.** A patch and a round trip for each urgent change that is read, up to five a second. In a cut or a stall, for each that comes. One more kind of record.
 

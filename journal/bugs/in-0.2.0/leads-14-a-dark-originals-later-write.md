@@ -8,7 +8,7 @@ Found by an independent tester of the earlier testers' leads.
 
 **Fix.** `starts.json` says which starts ran in this very folder. Of any other, a start also signs how much had come, and what lies beyond is a rival. See [the design](../../design/kept-before-it-is-shown.md).
 
-**Test.** The cases `leads_cases.dark_originals_later_write_loses_to_its_backups` and `running_originals_later_write_is_dropped_for_its_slow_clock`. `replication/twins.rs` has relatives, and draws from one turn again.
+**Test.** The cases `suspected_losses.dark_originals_later_write_loses_to_its_backups` and `running_originals_later_write_is_dropped_for_its_slow_clock`. `replication/twins.rs` has relatives, and draws from one turn again.
 
 **Cost.** After a true restore too, keys that both machines wrote are in doubt if the original's part comes late. Its branch stays apart for an hour.
 

@@ -8,6 +8,6 @@ Found by an independent tester of the earlier testers' leads.
 
 **Fix.** A read or a stream has what it shows flushed, and waits for that. See [the design](../../design/kept-before-it-is-shown.md).
 
-**Test.** The case `leads_cases.update_that_a_second_node_showed_is_lost`, and `replication/showing.rs`.
+**Test.** The case `suspected_losses.update_that_a_second_node_showed_is_lost`, and `replication/showing.rs`.
 
 **Cost.** More flushes while somebody reads, which the design has measured. A node whose disk has failed refuses plain reads of what it could not flush.

@@ -8,7 +8,7 @@ Found by an independent tester of suspected faults.
 
 **Fix.** A remover that drops tombstones leaves a *tally* of what was left of that writer's. A reader that holds more doubts those entries. See [the design](../../design/standing-and-coverage.md).
 
-**Tests.** `what_was_removed_comes_back_only_in_doubt_at_a_reader_that_has_its_remover_and_not_its_writer`, `leads_cases.removed_alarm_comes_back`.
+**Tests.** `what_was_removed_comes_back_only_in_doubt_at_a_reader_that_has_its_remover_and_not_its_writer`, `suspected_losses.removed_alarm_comes_back`.
 
 **Cost.** One entry for each writer's stream, at most 64 in a cell, for 30 days. A deleted key keeps its tallies only while its deleter has used under a sixteenth of its room. Past those bounds an entry can still come back with no doubt.
 

@@ -8,6 +8,6 @@ Found by an independent tester of suspected faults.
 
 **Fix.** A set that may have missed a change is written under a session that is never reported, until the plant says it whole with `{"elements":[…]}`. See [the design](../../design/an-unbroken-dated-chain.md).
 
-**Test.** `leads_cases.one_message_makes_a_set_current_that_lost_an_alarm` and `numbered.quick_faults`.
+**Test.** `suspected_losses.one_message_makes_a_set_current_that_lost_an_alarm` and `numbered.quick_faults`.
 
 **Cost.** A plant that only repeats its inserts has stale sets after the bridge's first restart.

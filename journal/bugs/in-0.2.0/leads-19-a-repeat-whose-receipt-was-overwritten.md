@@ -8,7 +8,7 @@ Found by an independent tester of the earlier testers' leads.
 
 **Fix.** When a branch returns, its receipts are also held against this disk's memory of keys (`writer/repeats.rs`).
 
-**Test.** The case `leads_cases.repeat_on_a_new_disk_counts_twice_after_other_adds`.
+**Test.** The case `suspected_losses.repeat_on_a_new_disk_counts_twice_after_other_adds`.
 
 **Cost.** Up to 16,384 hashes for each branch that returns with receipts.
 

@@ -8,6 +8,6 @@ Found by an independent tester of suspected faults.
 
 **Fix.** History lists a gap between two updates of a key whose sessions differ, or that a mark of `stale` lies between. The OPC UA bridge writes such a mark where the server's queue overflowed.
 
-**Test.** `leads_cases.history_has_no_gap_for_readings_that_the_bridge_lost` and `numbered.quick_faults`.
+**Test.** `suspected_losses.history_has_no_gap_for_readings_that_the_bridge_lost` and `numbered.quick_faults`.
 
 **Cost.** Each restart of a bridge is a gap, though the broker may have kept everything. The gap is listed only once an update has ended it.

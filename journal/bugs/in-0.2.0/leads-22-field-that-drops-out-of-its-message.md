@@ -8,6 +8,6 @@ Found by an independent tester of suspected faults.
 
 **Fix.** A field that has been left out is marked after 30 s, unless it comes again. `;absent=unchanged` is for gateways that send only changes.
 
-**Test.** `leads_cases.field_that_drops_out_of_its_message_stays_good`.
+**Test.** `suspected_losses.field_that_drops_out_of_its_message_stays_good`.
 
 **Cost.** Those gateways' mappings need that setting.

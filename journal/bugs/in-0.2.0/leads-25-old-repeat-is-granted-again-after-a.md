@@ -8,4 +8,4 @@ Found by an independent tester of suspected faults.
 
 **Fix.** As [operator-8](operator-8-a-first-try-that-a-backup-held.md). This is K22.
 
-**Test.** `leads_cases.old_repeat_is_granted_again_after_a_snapshot`.
+**Test.** `suspected_losses.old_repeat_is_granted_again_after_a_snapshot`.

@@ -11,4 +11,4 @@ Liars can so keep a restored node from voting for about two minutes after each o
 
 **What is left.** An original that is wholly cut off looks like one that is gone, so its copy votes. When it returns, both may sign one round before either hears of the other.
 
-**Test.** `leads_cases.backup_beside_its_original_has_the_member_expelled`.
+**Test.** `suspected_losses.backup_beside_its_original_has_the_member_expelled`.

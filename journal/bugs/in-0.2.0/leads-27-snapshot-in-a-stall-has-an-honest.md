@@ -6,4 +6,4 @@ Found by an independent tester of suspected faults.
 
 **Cause**, from reading the code of 0.2.0. `tidewatch/src/disk/identity.rs` can't see it, so `node/src/node/signing.rs:72` clears it by roll call.
 
-**A limit**, by the two histories in [the lives of a folder](../../design/the-lives-of-a-folder.md). `leads_cases.snapshot_in_a_stall_harms_no_order_and_its_operator_is_told`.
+**A limit**, by the two histories in [the lives of a folder](../../design/the-lives-of-a-folder.md). `suspected_losses.snapshot_in_a_stall_harms_no_order_and_its_operator_is_told`.

@@ -8,6 +8,6 @@ Found by an independent tester of suspected faults.
 
 **Fix.** Addresses are saved at once, and at a stop. So is where each platform answered, since it may have had no time to sign a list. A save that met another under way used to be dropped, and one that failed was not repeated. See [the design](../../design/keys-and-dials-on-any-graph.md).
 
-**Tests.** `leads_cases.clean_stop_forgets_where_the_others_moved`, `a_platform_that_moves_as_soon_as_the_other_has_called_from_a_new_address_finds_it`, `the_last_of_many_quick_saves_is_kept_and_the_older_form_is_read`.
+**Tests.** `suspected_losses.clean_stop_forgets_where_the_others_moved`, `a_platform_that_moves_as_soon_as_the_other_has_called_from_a_new_address_finds_it`, `the_last_of_many_quick_saves_is_kept_and_the_older_form_is_read`.
 
 **Cost.** `addresses.json` has a new form.

@@ -9,7 +9,7 @@ Any older snapshot that a probe does fetch puts off the next by a whole period (
 
 **Fix.** A live node fetches an author's last writes as soon as it has lost its route to it, whatever its period. And a snapshot that is older than a period leaves its author overdue, however it came. Both are bounded, at three fetches in a period, or an author with a slow clock would be fetched at every probe.
 
-**Test.** The case `leads_cases.vessel_lacks_a_dark_authors_last_write_for_many_periods`. In `replication/interests.rs`, `a_dark_authors_last_write_passes_through_hosts_with_far_longer_periods` and `an_old_snapshot_from_a_neighbour_on_a_period_does_not_put_off_the_latest`.
+**Test.** The case `suspected_losses.vessel_lacks_a_dark_authors_last_write_for_many_periods`. In `replication/interests.rs`, `a_dark_authors_last_write_passes_through_hosts_with_far_longer_periods` and `an_old_snapshot_from_a_neighbour_on_a_period_does_not_put_off_the_latest`.
 
 **Cost.** A patch whenever a member goes dark. Up to four in a period, where there were two, of an author whose clock is slow by over a period.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Under rules 7 it is refused if it bars nothing. Either way every node raises `unheeded`, and its own node finds the id in its archive and says it again by name.
 
-**Tests.** `bars::one_that_bars_nothing_is_refused`, `leads_cases.not_isolated_under_a_forgotten_id_bars_nothing`.
+**Tests.** `bars::one_that_bars_nothing_is_refused`, `suspected_losses.not_isolated_under_a_forgotten_id_bars_nothing`.
 
 **Cost.** The right turbine is barred a second or two after the first verdict, or once that part of the order has been fetched.

@@ -8,6 +8,6 @@ Found by an independent tester of suspected faults.
 
 **Fix.** Unless that is a registered name, a `false` is also for each of the bridge's turbines that some levels name. Anything else there only shows that the turbine has a plant.
 
-**Test.** `leads_cases.not_isolated_under_a_longer_topic`.
+**Test.** `suspected_losses.not_isolated_under_a_longer_topic`.
 
 **Cost.** A reading of 0 that is published below a turbine's topic retracts it.

@@ -8,6 +8,6 @@
 
 **Fix.** Line ends are made alike before anything reads them. A line inside any cell that reads as a row is refused, and so is a second header.
 
-**Test.** `leads_cases.open_quote_in_a_sheet_with_carriage_returns`, `no_row_is_lost_to_a_quote_however_lines_end_and_however_short_it_is`.
+**Test.** `suspected_losses.open_quote_in_a_sheet_with_carriage_returns`, `no_row_is_lost_to_a_quote_however_lines_end_and_however_short_it_is`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ The list is by our own uplink first (`calls.rs:230`), and after 20 s the dead on
 
 **Fix.** An address is paid for once in a call, whatever the uplinks. A node with no quorum has a floor of dials, at which addresses take turns. The last six addresses at which a member answered are free. See [the design](../../design/keys-and-dials-on-any-graph.md).
 
-**Tests.** `links_cases.standbys_return_after_an_outage`, `standbys_that_return_after_an_outage_of_any_length_are_dialed`, `a_node_with_no_quorum_dials_every_listed_address_in_turn_and_slowly`.
+**Tests.** `unused_paths.standbys_return_after_an_outage`, `standbys_that_return_after_an_outage_of_any_length_are_dialed`, `a_node_with_no_quorum_dials_every_listed_address_in_turn_and_slowly`.
 
 **Cost.** With no quorum, liars can aim one call in four seconds from each node at a subnet.

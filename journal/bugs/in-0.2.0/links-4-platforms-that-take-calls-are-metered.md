@@ -9,6 +9,6 @@ Beats still get round by asking, in under the 4 s that count as a stall, so the 
 
 **Fix.** The relays behind NAT have no quorum pushed to them, so they open lifelines to the guests, whatever their roles. See [the slow path](../../design/the-slow-path.md).
 
-**Tests.** `links_cases.platforms_that_take_calls_are_metered`, which held in 20 runs of 20 on real processes, and the story `relays_behind_nat_decide_through_metered_platforms`.
+**Tests.** `unused_paths.platforms_that_take_calls_are_metered`, which held in 20 runs of 20 on real processes, and the story `relays_behind_nat_decide_through_metered_platforms`.
 
 **Cost.** A metered platform that is the only way between others spends its dear bytes on their events.

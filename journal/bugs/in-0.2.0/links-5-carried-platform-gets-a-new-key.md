@@ -9,6 +9,6 @@ That dials only `best_path`, which is never on a LAN (`rotation.rs:67`, `mesh/sr
 
 **Fix.** The running node learns of its new key over its own links and dials, on every path, and switches with no further dial. See [the design](../../design/keys-and-dials-on-any-graph.md).
 
-**Tests.** `links_cases.carried_platform_gets_a_new_key`, `links_cases.only_public_platform_gets_a_new_key`, `links_cases.platform_on_its_default_route_gets_a_new_key`, `the_only_platform_that_is_up_gets_a_new_key`.
+**Tests.** `unused_paths.carried_platform_gets_a_new_key`, `unused_paths.only_public_platform_gets_a_new_key`, `unused_paths.platform_on_its_default_route_gets_a_new_key`, `the_only_platform_that_is_up_gets_a_new_key`.
 
 **Cost.** The second socket stays, as a fallback among nodes of 0.2.0.

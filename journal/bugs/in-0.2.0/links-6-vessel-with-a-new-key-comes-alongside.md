@@ -9,6 +9,6 @@ Only its own dial, answered under another key, starts the fetch of successions (
 
 **Fix.** The platform takes the vessel's call as a visit, and asks it for successions. An announcement under a member's last two former keys is dialed too, for when both keys have changed. See [the design](../../design/keys-and-dials-on-any-graph.md).
 
-**Tests.** `links_cases.vessel_with_a_new_key_comes_alongside`, `links_cases.both_have_new_keys_when_a_vessel_comes_alongside`.
+**Tests.** `unused_paths.vessel_with_a_new_key_comes_alongside`, `unused_paths.both_have_new_keys_when_a_vessel_comes_alongside`.
 
 **Cost.** Up to three signature checks for a false announcement.

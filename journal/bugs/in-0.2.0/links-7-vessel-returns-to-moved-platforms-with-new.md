@@ -9,6 +9,6 @@ By reading, a restart does not help, since `remember` (`book.rs:137`) drops them
 
 **Fix.** A retired key's list is kept and saved until the new key signs one. It is dialed after the roster's address, and never passed on. See [the design](../../design/keys-and-dials-on-any-graph.md).
 
-**Tests.** `links_cases.vessel_returns_to_moved_platforms_with_new_keys`, `a_vessel_finds_platforms_that_have_moved_and_have_new_keys_though_it_restarts`.
+**Tests.** `unused_paths.vessel_returns_to_moved_platforms_with_new_keys`, `a_vessel_finds_platforms_that_have_moved_and_have_new_keys_though_it_restarts`.
 
 **Cost.** A thief's last list draws a guarded trickle of dials while its member is dark.

@@ -16,4 +16,4 @@ This takes over a third of the weight to sign twice, which is when the alarm is 
 look alike until someone gives the hashes in between, which only archives have. So a node must either be live without them in both histories, or wait in both. In the first, which is every long return of a sound fleet,
 neighbours that lie or have a gap there could then keep it from ever being live. That would break a promise within its bound on liars, to shorten by a moment a fault that is beyond that bound.
 
-**Tests.** `a_jump_from_another_order_is_noticed_and_no_other_is` and `logbook_cases.node_that_jumped_from_another_order_stops`. `node_jumps_to_a_ledger_that_lacks_its_own_order` shows what is left.
+**Tests.** `a_jump_from_another_order_is_noticed_and_no_other_is` and `history_gaps.node_that_jumped_from_another_order_stops`. `node_jumps_to_a_ledger_that_lacks_its_own_order` shows what is left.

@@ -10,4 +10,4 @@
 
 **Fix.** That of [tally-2](tally-2-exports-miss-a-slow-clock.md). In a bridge's keys a setback is a gap whatever the span.
 
-**Test.** `logbook_cases.outage_that_ends_on_an_unset_clock_has_no_gap`.
+**Test.** `history_gaps.outage_that_ends_on_an_unset_clock_has_no_gap`.

@@ -12,8 +12,8 @@
 
 **Cost.** An export with an end reads up to six more pages of each author that has a bridge.
 
-**Test.** `logbook_cases.export_that_ends_in_a_devices_outage_has_no_gap`.
+**Test.** `history_gaps.export_that_ends_in_a_devices_outage_has_no_gap`.
 
-**What is left.** A seventeenth quiet folder is not read: `logbook_cases.export_ends_in_the_outage_of_one_of_many_quiet_devices` is expected to fail. A gap for each that is unread would put one in the exports of healthy plants. The cure is to read the keys' state at the span's end, which needs a new kind of question to authors. It was not built.
+**What is left.** A seventeenth quiet folder is not read: `history_gaps.export_ends_in_the_outage_of_one_of_many_quiet_devices` is expected to fail. A gap for each that is unread would put one in the exports of healthy plants. The cure is to read the keys' state at the span's end, which needs a new kind of question to authors. It was not built.
 
 **Since 0.4.0** what was left is mended: see [history guesses no coverage](../../design/history-guesses-no-coverage.md).

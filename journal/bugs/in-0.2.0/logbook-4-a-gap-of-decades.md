@@ -11,4 +11,4 @@
 **Fix.** The author signs when its clock is put right, as for [tally-2](tally-2-exports-miss-a-slow-clock.md), and the gap ends there. No reader could work that out: the next write may be long after.
 A clock that never leaps keeps the wide label, since it may have been the old disk's that was fast.
 
-**Test.** `logbook_cases.new_disk_on_an_unset_clock_leaves_a_gap_of_decades`.
+**Test.** `history_gaps.new_disk_on_an_unset_clock_leaves_a_gap_of_decades`.

@@ -10,4 +10,4 @@
 
 **Fix.** The node keeps a moving average of about its last eight flushes, as `tidewatch_recent_flush_seconds`, and `doctor` goes by that.
 
-**Test.** `logbook_cases.doctor_passes_a_disk_that_has_turned_slow`.
+**Test.** `history_gaps.doctor_passes_a_disk_that_has_turned_slow`.

@@ -10,4 +10,4 @@
 
 **Open.** A node that is cut off can't know the first's id, so this may belong among the limits.
 
-**Test.** It is the same as repeats-1: `mooring_cases.repeated_retraction_on_a_lost_disk_in_a_cut`.
+**Test.** It is the same as repeats-1: `old_disks.repeated_retraction_on_a_lost_disk_in_a_cut`.

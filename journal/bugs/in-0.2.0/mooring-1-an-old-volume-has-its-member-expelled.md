@@ -10,4 +10,4 @@
 
 **Fix.** That cure is [undone](../../design/the-lives-of-a-folder.md#a-lost-disk-among-three), so a lost disk halts a fleet of three again.
 
-**Test.** `mooring_cases.volume_is_mounted_again_in_a_fleet_of_three`.
+**Test.** `old_disks.volume_is_mounted_again_in_a_fleet_of_three`.

@@ -10,6 +10,6 @@
 
 **Fix.** Earlier entries move to what the proposer's clock said, if that is later than the draft's time.
 
-**Test.** `mooring_cases.unheeded_alarm_after_yesterdays_motion_sets_the_time`.
+**Test.** `old_disks.unheeded_alarm_after_yesterdays_motion_sets_the_time`.
 
 **Cost.** A proposer with a fast clock makes the alarm last longer at a node that restarts.

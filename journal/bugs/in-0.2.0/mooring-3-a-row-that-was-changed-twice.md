@@ -10,6 +10,6 @@
 
 **Fix.** Rules 7 note the position at which each row and each key last changed or was removed, in [the annex](../../design/an-annex-for-rules-7.md), and a premise names those too. Rules 6 count nothing, so a premise of theirs holds under no later rules.
 
-**Tests.** `premises::nor_does_a_change_undo_a_row_that_was_changed_and_changed_back`, `mooring_cases.motion_undoes_a_row_that_was_changed_twice`.
+**Tests.** `premises::nor_does_a_change_undo_a_row_that_was_changed_and_changed_back`, `old_disks.motion_undoes_a_row_that_was_changed_twice`.
 
 **Cost.** About 20 bytes of ledger for each row that has changed. A change that waits across the move to rules 7 is drafted again.

@@ -10,4 +10,4 @@
 
 **Fix.** The withdrawal is too late while any proving stands. So is that of a renewal, though it still voids the renewal.
 
-**Test.** `mooring_cases.proving_is_withdrawn_after_an_earlier_try_was_granted`.
+**Test.** `old_disks.proving_is_withdrawn_after_an_earlier_try_was_granted`.

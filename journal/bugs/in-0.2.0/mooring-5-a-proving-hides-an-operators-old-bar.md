@@ -14,7 +14,7 @@ release 0.2.0 signs an operator's NOT isolated just as it does a plant's, and a 
 **Fix.** One rule of the ledger takes the place of `api/old_bars.rs`. With its first verdict under rules 7, it lists as *unchecked* each turbine that has a platform or a bar. Such a turbine needs a word, and takes none from a plant until it has had one by hand.
 That is the rule for a lost disk too, and for the same reason: a person's NOT isolated may be missing. It also ends the lead that a plant's `true` answers `disk_lost` after the upgrade, for every lockout that begins under rules 7.
 
-**Tests.** `upgraded::no_plant_lifts_an_operators_retraction_whatever_rules_6_made_of_it`, `mooring_cases.operators_retraction_and_a_proving_from_before_rules_7`.
+**Tests.** `upgraded::no_plant_lifts_an_operators_retraction_whatever_rules_6_made_of_it`, `old_disks.operators_retraction_and_a_proving_from_before_rules_7`.
 
 **Cost.** One word by hand for each turbine, once. An operator's bar from rules 6 is lifted by that word, with no supervisor's signature: the ledger can't tell it from the bar of every running turbine.
 

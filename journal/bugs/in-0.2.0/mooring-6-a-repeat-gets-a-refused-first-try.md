@@ -10,4 +10,4 @@
 
 **Fix.** The archive notes a key's granted entry in place of a later try.
 
-**Test.** `mooring_cases.repeat_is_answered_with_a_first_try_that_came_too_late`.
+**Test.** `old_disks.repeat_is_answered_with_a_first_try_that_came_too_late`.

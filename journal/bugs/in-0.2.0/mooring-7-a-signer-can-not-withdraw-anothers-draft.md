@@ -10,4 +10,4 @@
 
 **Fix.** That cure is undone, so [saved-1](saved-1-anyone-ends-a-draft.md) is open.
 
-**Test.** `mooring_cases.signer_withdraws_a_draft_that_another_began`.
+**Test.** `old_disks.signer_withdraws_a_draft_that_another_began`.

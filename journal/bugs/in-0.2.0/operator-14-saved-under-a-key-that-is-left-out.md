@@ -13,4 +13,4 @@ Found by an independent tester of the operator's tools.
 **Cost.** They come as one snapshot, without their history.
 
 **What is left.** A lost member's updates under such a key can be checked by nobody, and are dropped. To the new fleet they are the same bytes as readings that a survivor has made up under a key of its own.
-The succession that names the key would not help, since the lost members' keys can sign any. `yard_cases.lost_members_reading_under_a_key_that_is_left_out` is expected to fail.
+The succession that names the key would not help, since the lost members' keys can sign any. `kept_through_refounding.lost_members_reading_under_a_key_that_is_left_out` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** The first cure took a flagged `false` for live if it came before the subscription was granted, or behind ten messages. A broker that grants first still hid one. Now what is retained is fetched by a subscription with an id of its own, which is replaced at once, and every flagged `false` without that id is live. At a broker that has no such ids, every one is live if the session was resumed.
 
-**Test.** `owed_cases.queued_false_with_the_retain_flag`, `brokers.queued_false_comes_after_the_grant` and `queued_false_of_a_broker_with_no_subscription_ids`.
+**Test.** `not_isolated_in_transit.queued_false_with_the_retain_flag`, `brokers.queued_false_comes_after_the_grant` and `queued_false_of_a_broker_with_no_subscription_ids`.
 
 **Cost.** Two more packets for each connection. At a broker with no ids, an old retained `false` retracts at each reconnection. One that ignores a subscription's new terms can still flag a `false` that is published between those two packets as old.

@@ -8,4 +8,4 @@
 
 **Fix.** What begins with a high byte and is not UTF-8 is binary. A 0, `no` or `off` counts anywhere, unless `isolated` is `true` or null. So a will that has one retracts.
 
-**Case.** `owed_cases.packed_false_with_no_control_byte`, `owed_cases.false_that_does_not_follow_its_name`.
+**Case.** `not_isolated_in_transit.packed_false_with_no_control_byte`, `not_isolated_in_transit.false_that_does_not_follow_its_name`.

@@ -8,4 +8,4 @@
 
 **Fix.** A quality of 0 to 3 does not silence a `false`.
 
-**Case.** `owed_cases.false_with_a_quality_of_1`.
+**Case.** `not_isolated_in_transit.false_with_a_quality_of_1`.

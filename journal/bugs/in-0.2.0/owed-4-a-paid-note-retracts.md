@@ -8,7 +8,7 @@
 
 **Fix.** A bridge that is told to stop hears no more, has its node save each plant's last `false`, and drops those notes.
 
-**Test.** `owed_cases.opcua_bridge_retracts_what_was_paid`.
+**Test.** `not_isolated_in_transit.opcua_bridge_retracts_what_was_paid`.
 
 **Cost.** A stop beside a running turbine orders one more retraction, and takes at most 30 s. A bridge that is killed still retracts at its next start. Its last `false` may have followed a proving, and the same note is left either way.
 

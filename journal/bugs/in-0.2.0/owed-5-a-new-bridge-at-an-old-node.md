@@ -8,4 +8,4 @@
 
 **Fix.** The commit "Let a new bridge speak to a node of 0.2.0" is aimed at this cause. The case has not been played on it.
 
-**Case.** `owed_cases.bridge_is_upgraded_before_its_node`.
+**Case.** `not_isolated_in_transit.bridge_is_upgraded_before_its_node`.

@@ -8,4 +8,4 @@
 
 **Fix.** An unretained word within 20 s of what it names shows that its beat is live. Later, or after a gap, so fast a plant still waits a minute.
 
-**Case.** `owed_cases.plant_that_speaks_in_every_cycle`.
+**Case.** `not_isolated_in_transit.plant_that_speaks_in_every_cycle`.

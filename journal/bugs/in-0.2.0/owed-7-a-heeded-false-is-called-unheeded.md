@@ -8,6 +8,6 @@
 
 **Fix.** A `false` that is heeded for a turbine in one of its levels is not proposed under the whole topic. The bridge keeps it, in case the register gives the platform a turbine of that name.
 
-**Case.** `owed_cases.heeded_false_is_called_unheeded`.
+**Case.** `not_isolated_in_transit.heeded_false_is_called_unheeded`.
 
 **Cost.** It keeps that only in memory.

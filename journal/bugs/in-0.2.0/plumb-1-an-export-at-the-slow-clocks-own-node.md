@@ -10,4 +10,4 @@
 
 **Fix.** The ends that a client gives its span count beside the reader's clock. With no `to`, and a `from` before the setback, a reader whose clock is back still lists nothing. Only readers change.
 
-**Test.** `plumb_cases.export_at_a_node_whose_own_clock_has_gone_back`.
+**Test.** `history_clock_steps.export_at_a_node_whose_own_clock_has_gone_back`.

@@ -10,4 +10,4 @@
 
 **Fix.** The gap of a clock that crept back lasts as long as it had gone back. So a fast clock that is put right leaves one of that length after its last date, though nothing is missing. Only readers change.
 
-**Test.** `plumb_cases.export_after_a_slow_clock_has_crept_past_its_last_write`.
+**Test.** `history_clock_steps.export_after_a_slow_clock_has_crept_past_its_last_write`.

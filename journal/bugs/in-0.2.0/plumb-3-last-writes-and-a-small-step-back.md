@@ -8,6 +8,6 @@
 
 **Cause**, from reading the code. A step of under 30 s signs no setback, and what follows it is dated before `last_writes`. The known issue now says to begin 30 s earlier. Likewise, a bridge's outage that ended on a clock 20 s slow had a gap that lay wholly before the outage. That was seen twice, and has no case.
 
-**Open.** `plumb_cases.export_that_begins_by_last_writes_after_a_small_step_back` is expected to fail, and its control passes.
+**Open.** `history_clock_steps.export_that_begins_by_last_writes_after_a_small_step_back` is expected to fail, and its control passes.
 
 **Since 0.4.0** what was left is mended: see [history guesses no coverage](../../design/history-guesses-no-coverage.md).

@@ -8,6 +8,6 @@
 
 **Cause**, from reading the code. In a span that takes in the unset clock's dates, `setbacks::gaps` lists the setback only if a bridge wrote the key *last* (`names_a_tie_in`). That asks the present state about the past.
 
-**Open.** `plumb_cases.outage_on_an_unset_clock_loses_its_gap_at_a_write_by_hand` is expected to fail, and its control passes.
+**Open.** `history_clock_steps.outage_on_an_unset_clock_loses_its_gap_at_a_write_by_hand` is expected to fail, and its control passes.
 
 **Since 0.4.0** what was left is mended: see [history guesses no coverage](../../design/history-guesses-no-coverage.md).

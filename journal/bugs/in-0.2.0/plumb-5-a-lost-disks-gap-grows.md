@@ -10,4 +10,4 @@
 
 **Fix.** Only the setback that the new disk itself began with ends its gap. Only readers change.
 
-**Test.** `plumb_cases.lost_disks_gap_grows_at_a_later_setback`.
+**Test.** `history_clock_steps.lost_disks_gap_grows_at_a_later_setback`.

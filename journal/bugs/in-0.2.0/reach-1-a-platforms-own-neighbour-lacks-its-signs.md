@@ -11,5 +11,5 @@ In drawn networks, some leaves of a star never heard the hub. Nor did the fleet 
 
 **Fix.** A host passes its guests its own signs too, and a node answers with its own. [Offers and following](../../design/signs-reach-every-node.md) serve every other neighbour, whatever its role. The cost is given there.
 
-**Tests.** `reach_cases.vessel_carried_by_the_turbines_own_platform`, `carried_vessel_never_hears_its_platforms_claim` and `carried_vessel_keeps_a_dead_bridges_value`.
+**Tests.** `message_reach.vessel_carried_by_the_turbines_own_platform`, `carried_vessel_never_hears_its_platforms_claim` and `carried_vessel_keeps_a_dead_bridges_value`.
 Simulated: the four of guests in `sim/tests/stories/reach.rs`, and `nor_are_they_at_a_guest_that_hears_only_that_platform`.

@@ -16,4 +16,4 @@ A subscription makes that neighbour take the author live, and so look for it in 
 **Cost.** Nothing on the grid. Off it, a subscription and its cancellation for each turn, while a far author writes nothing. Longer routes were not tried: each hop is another bitmap to every neighbour, and there would still be a last one.
 An author that is too far off to be seen in the rounds, and gives no signs, is not far but dark.
 
-**Test.** `reach_cases.alarm_from_four_hops_away_behind_interests`. Simulated: `an_alarm_from_beyond_the_routes_comes_live_past_neighbours_with_interests` and `an_author_beyond_the_routes_is_absent_only_while_it_is_not_heard`.
+**Test.** `message_reach.alarm_from_four_hops_away_behind_interests`. Simulated: `an_alarm_from_beyond_the_routes_comes_live_past_neighbours_with_interests` and `an_author_beyond_the_routes_is_absent_only_while_it_is_not_heard`.

@@ -10,4 +10,4 @@
 
 **Fix.** Whoever holds a sign that says something new [offers it to every neighbour](../../design/signs-reach-every-node.md). So is a dark platform's last claim, to each new one. The cost is given there.
 
-**Test.** `reach_cases.end_of_a_chain_never_hears_a_claim`. Simulated: `the_end_of_a_chain_misses_a_dead_bridge` and `a_dark_platforms_claim_goes_on_along_a_chain_that_was_broken`.
+**Test.** `message_reach.end_of_a_chain_never_hears_a_claim`. Simulated: `the_end_of_a_chain_misses_a_dead_bridge` and `a_dark_platforms_claim_goes_on_along_a_chain_that_was_broken`.

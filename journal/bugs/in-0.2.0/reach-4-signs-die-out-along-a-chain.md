@@ -10,5 +10,5 @@
 
 **Fix.** A node that had to ask for a sign [follows its author](../../design/signs-reach-every-node.md) at the neighbour that answered, and is sent each new one at once. The cost is given there.
 
-**Test.** `reach_cases.end_of_a_long_chain_loses_its_permit`. It failed in two runs of three, with 8 and 9 of 30 looks. It takes over two minutes, so it is run only by name.
+**Test.** `message_reach.end_of_a_long_chain_loses_its_permit`. It failed in two runs of three, with 8 and 9 of 30 looks. It takes over two minutes, so it is run only by name.
 Simulated: `the_end_of_a_chain_never_stops_believing_a_word` and `signs_that_say_nothing_new_find_another_way`.

@@ -10,4 +10,4 @@
 
 **Fix.** The bridge sends `vacate`, which takes only its own node's insertions, and then inserts what is left. That is stored as plain removals. A node of 0.2.0 refuses it, and the set is then stale. Two bridges of one node share one part.
 
-**Test.** `recall_cases.whole_part_clears_another_plants_alarm`.
+**Test.** `bridge_history.whole_part_clears_another_plants_alarm`.

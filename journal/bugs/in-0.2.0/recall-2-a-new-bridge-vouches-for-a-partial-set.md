@@ -10,4 +10,4 @@
 
 **Fix.** A set is whole from the start only if the node has caught up, for which the bridge waits up to 40 s once, and its topic retained no change of it. An alarm that was raised before a bridge's first start, and not retained, still leaves no sign.
 
-**Test.** `recall_cases.set_on_a_new_disk_lacks_an_alarm`, `recall_cases.set_of_a_new_bridge_lacks_an_alarm`.
+**Test.** `bridge_history.set_on_a_new_disk_lacks_an_alarm`, `bridge_history.set_of_a_new_bridge_lacks_an_alarm`.

@@ -10,6 +10,6 @@
 
 **Fix.** A query with an end also reads the next update of each session's oldest key, and lists the part of that one's outage that lies in its span.
 
-**Test.** `recall_cases.span_that_ends_in_an_outage_has_no_gap`.
+**Test.** `bridge_history.span_that_ends_in_an_outage_has_no_gap`.
 
 **Cost.** One more reading of a segment for each session, and sixteen at most. An outage that has yet to end is still not listed, nor one whose end only an absent author has.

@@ -10,4 +10,4 @@
 
 **Fix.** A null's time counts as a reading's does. A retained copy is stale if what it copies was overtaken, whether or not it has a time.
 
-**Test.** `recall_cases.backlog_behind_a_null_is_good`, `recall_cases.timed_copy_behind_a_null_is_good`.
+**Test.** `bridge_history.backlog_behind_a_null_is_good`, `bridge_history.timed_copy_behind_a_null_is_good`.

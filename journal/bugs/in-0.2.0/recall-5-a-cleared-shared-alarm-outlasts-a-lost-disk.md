@@ -10,6 +10,6 @@
 
 **Fix.** The node knows its own part, and `vacate` takes all of it. Until the node has caught up, a whole part is not vouched for.
 
-**Test.** `recall_cases.cleared_shared_alarm_stays_after_a_lost_disk`.
+**Test.** `bridge_history.cleared_shared_alarm_stays_after_a_lost_disk`.
 
 **The upgrade does not bring it back**, though a bridge of 0.2.0 leaves no such file: `vouching.shared_alarm_of_0_2_0_is_cleared_by_an_empty_part`, which needs that release's program.

@@ -10,4 +10,4 @@
 
 **Fix.** A flagged message under an earlier connection's subscription id was fetched, and is not saved. A `false` of that kind still retracts.
 
-**Test.** `recall_cases.old_retained_set_clears_an_alarm`.
+**Test.** `bridge_history.old_retained_set_clears_an_alarm`.

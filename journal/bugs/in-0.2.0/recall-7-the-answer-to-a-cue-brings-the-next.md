@@ -10,4 +10,4 @@
 
 **Fix.** Cues that follow each other wait 2 s, then twice as long, up to five minutes. The values stay stale until the broker's queue has room for them all.
 
-**Test.** `recall_cases.answer_to_a_cue_brings_the_next`.
+**Test.** `bridge_history.answer_to_a_cue_brings_the_next`.

@@ -10,4 +10,4 @@
 
 **Fix.** A trend also remembers each author's newest reading.
 
-**Test.** `recall_cases.present_reading_counts_twice`.
+**Test.** `bridge_history.present_reading_counts_twice`.

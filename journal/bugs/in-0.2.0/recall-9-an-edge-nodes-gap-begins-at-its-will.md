@@ -12,4 +12,4 @@
 
 **Cost.** A steady sensor's gap takes in the time for which it was steady. It also needed [vouch-5](vouch-5-a-gap-at-a-healthy-rebirth.md), or each rebirth would have left such a gap.
 
-**Test.** `recall_cases.gap_of_an_edge_node_begins_at_its_will`.
+**Test.** `bridge_history.gap_of_an_edge_node_begins_at_its_will`.

@@ -8,6 +8,6 @@
 
 **Fix.** Under rules 7 it also has an aim: the person, the crew or the rows. What frees a turbine has none. A voided try is `taken_back`.
 
-**Tests.** `authority::a_withdrawal_voids_other_tries_with_its_aim_and_no_others`, `record_cases.a_handover_to_another_after_a_withdrawal`.
+**Tests.** `authority::a_withdrawal_voids_other_tries_with_its_aim_and_no_others`, `loaded_fleets.a_handover_to_another_after_a_withdrawal`.
 
 **Cost.** Past four aims on one grant, one receipt stands for all, so that made-up names can't fill the ledger.

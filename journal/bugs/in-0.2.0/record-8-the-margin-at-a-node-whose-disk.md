@@ -8,4 +8,4 @@ Found by an independent tester of loaded fleets under faults.
 
 **Fix.** `Node::counted_on` leaves the node itself out if its disk has failed, or if it is live and does not vote. The margin and `what-if` go by that.
 
-**Test.** `record_cases.the_margin_at_a_node_whose_disk_has_failed`.
+**Test.** `loaded_fleets.the_margin_at_a_node_whose_disk_has_failed`.

@@ -8,6 +8,6 @@ Found by an independent tester of loaded fleets under faults.
 
 **Fix.** As for [leads-16](leads-16-dead-bridges-reading-is-good-after-its.md). A sign that says that a list is outdated now stands until a later one says otherwise, where it lapsed after 30 s.
 
-**Cases.** `record_cases.a_dead_bridges_value_behind_a_failed_disk`.
+**Cases.** `loaded_fleets.a_dead_bridges_value_behind_a_failed_disk`.
 
 **Cost.** As there.

@@ -8,6 +8,6 @@
 
 **Fix.** A node that replaces its own process also hands on what it owes in a file in memory, which stays open across the start.
 
-**Test.** `yard_cases.retraction_is_owed_across_a_start_on_a_disk_that_refuses_it_again`.
+**Test.** `kept_through_refounding.retraction_is_owed_across_a_start_on_a_disk_that_refuses_it_again`.
 
 **Cost.** One open file. A node that is killed, or whose next start fails, still loses what it has not saved. It never confirmed that.

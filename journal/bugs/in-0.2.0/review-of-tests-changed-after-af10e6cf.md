@@ -52,7 +52,7 @@ The reverts put the trial's last phase and `a_patient_read_gets_its_proof_…` b
 | `history_outlasts_disks_that_fill_…` | It fetches the segment back by hand, and is no longer expected to fail. | As strict with `recalls.history_that_its_author_gave_up_…`, where real nodes fetch it, and `so_it_does_though_all_are_full_at_once`. |
 | `old_alarm_that_queued_while_the_bridge_was_away` | A cleared alarm may show, if its set is stale. | **Weaker** than it was as an expected failure. It now asks that the set is not called current, and is right once said whole. `docs/mqtt.md` says so. |
 | `sound_pending_through_upgrade_roll_back_and_backup` | It demands one gap, where it allowed none. | As exact: the gap must lie where the backup was taken. |
-| Two cases of `week_cases`, for week-15 and week-19 | They returned at once, since a sentence had left the manual. | **They asserted nothing.** The second reader made them hold the programs to the manual's present words. |
+| Two cases of `first_week`, for week-15 and week-19 | They returned at once, since a sentence had left the manual. | **They asserted nothing.** The second reader made them hold the programs to the manual's present words. |
 
 ## From 29d2cc09 on
 

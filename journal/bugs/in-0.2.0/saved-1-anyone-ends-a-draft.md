@@ -10,6 +10,6 @@
 
 **Fix.** A draft notes each token that brings it a signature which counts. A `person` token ends only a draft that it began or is so noted on.
 
-**Tests.** `kept_cases.persons_token_ends_a_controllers_draft`, and `mooring_cases.signer_withdraws_a_draft_that_another_began` for the other side.
+**Tests.** `commands_and_drafts.persons_token_ends_a_controllers_draft`, and `old_disks.signer_withdraws_a_draft_that_another_began` for the other side.
 
 **Cost.** A signer who has changed tokens since needs an operator's. People who share a token can end each other's drafts.

@@ -10,4 +10,4 @@
 
 **Fix.** The version is 0.3.0, and raising it is the first step of making a release. The case fails whenever the version is that of a release in the changelog, other than the newest section.
 
-**Test.** `shift_cases.package_has_the_version_of_the_last_release`.
+**Test.** `settings_and_keys.package_has_the_version_of_the_last_release`.

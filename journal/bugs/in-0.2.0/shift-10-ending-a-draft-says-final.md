@@ -10,4 +10,4 @@
 
 **Fix.** Once its person has tried to end a draft, the dialog tells each outcome as that of the ending: *NOT ended*, and whether the request was granted. That holds too if the last signature comes while the ending is on its way. After an ending that held, the console offers to withdraw the signer's tries at other nodes, as the command does.
 
-**Test.** `shift_cases.draft_is_ended_after_its_twin_was_granted`. Also `shift_cases.console_withdraws_the_other_tries_of_a_draft`.
+**Test.** `settings_and_keys.draft_is_ended_after_its_twin_was_granted`. Also `settings_and_keys.console_withdraws_the_other_tries_of_a_draft`.

@@ -10,4 +10,4 @@
 
 **Fix.** The node keeps its answer beside the proposal that is to be withdrawn, and gives it again. So the command can be repeated after any failure. To open the key first would have mended only this one, and left the draft open meanwhile.
 
-**Test.** `shift_cases.withdrawal_of_a_draft_is_tried_again`.
+**Test.** `settings_and_keys.withdrawal_of_a_draft_is_tried_again`.

@@ -12,4 +12,4 @@
 
 **Cost.** A platform that still lists a turbine which has moved away needs a word for each of its others, until its file is corrected. With no register, a well-formed wrong name can't be told from a right one.
 
-**Test.** `shift_cases.plants_are_added_at_the_end_of_the_configuration` and `shift_cases.plants_name_no_turbine`. Also `shift_cases.plants_name_another_turbine_by_a_slip`, `no_table_swallows_the_plants` and `each_plant_is_one_name`.
+**Test.** `settings_and_keys.plants_are_added_at_the_end_of_the_configuration` and `settings_and_keys.plants_name_no_turbine`. Also `settings_and_keys.plants_name_another_turbine_by_a_slip`, `no_table_swallows_the_plants` and `each_plant_is_one_name`.

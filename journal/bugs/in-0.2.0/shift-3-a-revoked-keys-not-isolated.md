@@ -17,4 +17,4 @@ Once two of her keys had been revoked in turn, the first was refused as `bad_sig
 **What is left.** Under rules 6 a node that does not know the key still needs `--person`. Those rules look a signer up by name, and 0.2.0 judges beside this release, so they can't change. Nothing at that node has the name,
 and to try each would have the fleet refuse hundreds. `so_does_an_unknown_key_while_the_fleet_is_on_rules_6` is expected to fail.
 
-**Test.** `shift_cases.revoked_key_says_not_isolated`. Also `older_of_two_revoked_keys_says_not_isolated`, `key_that_was_enrolled_in_the_cut_says_not_isolated` and `empty_key_holds_up_no_not_isolated`, in the same file.
+**Test.** `settings_and_keys.revoked_key_says_not_isolated`. Also `older_of_two_revoked_keys_says_not_isolated`, `key_that_was_enrolled_in_the_cut_says_not_isolated` and `empty_key_holds_up_no_not_isolated`, in the same file.

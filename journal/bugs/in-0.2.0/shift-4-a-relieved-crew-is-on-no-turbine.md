@@ -10,4 +10,4 @@
 
 **Fix.** `isOn` counts the crew of each person who has a lock on, for the verdict and the list alike.
 
-**Test.** `shift_cases.crew_that_was_relieved_is_searched_for`.
+**Test.** `settings_and_keys.crew_that_was_relieved_is_searched_for`.

@@ -12,4 +12,4 @@
 
 **Cost.** A folder whose `data/` is lost can't be backed up until its node has run. The command waits 15 s for the log before it fails, in case that node is starting.
 
-**Test.** `shift_cases.backup_has_no_key_and_no_data`. Also `shift_cases.backup_is_of_an_empty_mount_point`.
+**Test.** `settings_and_keys.backup_has_no_key_and_no_data`. Also `settings_and_keys.backup_is_of_an_empty_mount_point`.

@@ -20,7 +20,7 @@ wall clock and all, through the enrolment. A freeze of over ten minutes had it r
 **What is left.** A node that has restarted in its cut can't tell whether the new key came before its revocation or after. Its disk and the order are the same in both, and only its wall clock differs, which nothing there vouches for.
 To end a key that was not meant costs an enrolment, and to spare a stolen one can cost a lock.
 
-**Tests.** `shift_cases.pending_revocation_ends_the_next_key`, `premises::a_revocation_ends_no_key_that_was_enrolled_after_it_was_signed` and `premises::one_whose_date_is_unsure_ends_any_key`.
-`shift_cases.revocation_from_a_restart_in_a_cut_ends_the_next_key` is expected to fail.
+**Tests.** `settings_and_keys.pending_revocation_ends_the_next_key`, `premises::a_revocation_ends_no_key_that_was_enrolled_after_it_was_signed` and `premises::one_whose_date_is_unsure_ends_any_key`.
+`settings_and_keys.revocation_from_a_restart_in_a_cut_ends_the_next_key` is expected to fail.
 
 **Since 0.4.0** what was left is mended: see [the time after a reboot](../../design/time-after-a-reboot.md).

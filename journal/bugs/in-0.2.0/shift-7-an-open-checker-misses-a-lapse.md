@@ -10,4 +10,4 @@
 
 **Fix.** `checkDates` has all of the verdict that turns on the clock, and the timer calls it too.
 
-**Test.** `shift_cases.checker_is_left_open_past_a_provings_end`.
+**Test.** `settings_and_keys.checker_is_left_open_past_a_provings_end`.

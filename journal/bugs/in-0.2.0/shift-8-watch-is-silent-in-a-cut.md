@@ -12,4 +12,4 @@
 
 **Cost.** A request a second for each watch.
 
-**Test.** `shift_cases.watch_at_a_node_that_is_cut_off`. Also `shift_cases.other_commands_that_look_tell_of_a_cut`.
+**Test.** `settings_and_keys.watch_at_a_node_that_is_cut_off`. Also `settings_and_keys.other_commands_that_look_tell_of_a_cut`.

@@ -19,4 +19,4 @@
 **What is left.** A node that is installed afresh from its founding folder, in a cut, knows only the first signing page. It has the same bytes whichever page the stewards have named since, so nothing there can mend that.
 To count a passkey's signature from any page would let whoever runs one stop work on every turbine. A key file works there. `passkey_retracts_at_a_node_that_was_installed_afresh_in_a_cut` is expected to fail.
 
-**Test.** `shift_cases.console_on_a_lost_disk_retracts_a_later_turbine` and `shift_cases.console_retracts_a_turbine_that_was_added_in_its_cut`. Also, in a browser of a phone's size, `console_retracts_its_own_new_turbine_with_no_passkey`, `console_in_a_cut_offers_to_sign_for_its_own_turbine`, `passkey_retracts_on_a_lost_disk_though_its_page_was_pinned_later` and `console_is_reloaded_at_a_node_that_can_not_read_its_tokens`.
+**Test.** `settings_and_keys.console_on_a_lost_disk_retracts_a_later_turbine` and `settings_and_keys.console_retracts_a_turbine_that_was_added_in_its_cut`. Also, in a browser of a phone's size, `console_retracts_its_own_new_turbine_with_no_passkey`, `console_in_a_cut_offers_to_sign_for_its_own_turbine`, `passkey_retracts_on_a_lost_disk_though_its_page_was_pinned_later` and `console_is_reloaded_at_a_node_that_can_not_read_its_tokens`.

@@ -8,6 +8,6 @@ Found by an independent tester of overload and limits.
 
 **Fix.** `print::line`, through which the commands print, writes such characters as `\u009b`. So does an export to a file of JSON. One list of them serves that and CSV.
 
-**Test.** `stress_cases.controls_in_printed_json`, and `json_of_any_text_means_the_same_and_drives_no_terminal`.
+**Test.** `overload_and_access.controls_in_printed_json`, and `json_of_any_text_means_the_same_and_drives_no_terminal`.
 
 **Cost.** None: it is the same JSON.

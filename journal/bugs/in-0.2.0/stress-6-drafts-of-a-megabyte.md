@@ -8,6 +8,6 @@
 
 **Fix.** Every request is validated before it is kept, which bounds its size.
 
-**Test.** `stress_cases.drafts_of_a_megabyte`.
+**Test.** `overload_and_access.drafts_of_a_megabyte`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by an independent tester of overload and limits.
 
 **Fix.** Where the reserve comes to less than two connections, each token's first two are served all the same, in the strangers' room if the shared one is full. The node uses no more files.
 
-**Test.** `stress_cases.reserve_with_1024_files`, and `every_token_has_its_reserve_however_small_the_room`.
+**Test.** `overload_and_access.reserve_with_1024_files`, and `every_token_has_its_reserve_however_small_the_room`.
 
 **Cost.** Under a limit of 8,192 files, a flood of strangers from the same address can evict such a connection. Its client connects again.

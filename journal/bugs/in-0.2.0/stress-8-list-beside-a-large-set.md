@@ -8,6 +8,6 @@ Found by an independent tester of overload and limits.
 
 **Fix.** Every table is printed row by row, and no column is padded to a cell of over 160 characters.
 
-**Test.** `stress_cases.list_beside_a_large_set`, and `a_wide_cell_widens_only_its_own_row`.
+**Test.** `overload_and_access.list_beside_a_large_set`, and `a_wide_cell_widens_only_its_own_row`.
 
 **Cost.** The rest of that one row is out of line.

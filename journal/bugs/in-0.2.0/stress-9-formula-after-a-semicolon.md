@@ -8,6 +8,6 @@ Found by an independent tester of overload and limits.
 
 **Fix.** Each part of a text after a semicolon is guarded as its start is. Quotes before the sign don't hide it, since a reader that splits there takes them away.
 
-**Test.** `stress_cases.formula_after_a_semicolon`, and `no_text_makes_a_formula_whichever_mark_a_row_is_split_at`.
+**Test.** `overload_and_access.formula_after_a_semicolon`, and `no_text_makes_a_formula_whichever_mark_a_row_is_split_at`.
 
 **Cost.** `a;-1` reads `a;'-1` in CSV.

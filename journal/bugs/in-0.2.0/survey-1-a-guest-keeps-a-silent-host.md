@@ -21,4 +21,4 @@ The site `guests` allows 15 s, and [missed that once](verdicts-on-each-promise-a
 
 **Fix.** None was tried. A guest that hears other possible hosts could leave a silent one at once, since its own link is then not at fault.
 
-**Test.** `survey_cases.thin_guest_keeps_a_silent_host`. It is played on request, since it takes a race to show.
+**Test.** `light_peer_hosts.thin_guest_keeps_a_silent_host`. It is played on request, since it takes a race to show.

@@ -11,6 +11,6 @@ But `note_meeting` signs no bound for a start of the folder's own, so nothing ev
 
 **Fix.** A start that finds a bound on one of its own folder's signs that all of that is before it.
 
-**Tests.** `tally_cases.key_stays_in_doubt_at_a_machine_that_its_backup_stood_in_for`, and `an_original_that_runs_again_after_its_backup_ends_doubt_by_writing`.
+**Tests.** `copies_and_wrong_clocks.key_stays_in_doubt_at_a_machine_that_its_backup_stood_in_for`, and `an_original_that_runs_again_after_its_backup_ends_doubt_by_writing`.
 
 **Cost.** One fact, once.

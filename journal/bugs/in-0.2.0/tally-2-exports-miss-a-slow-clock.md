@@ -16,7 +16,7 @@
 | The snapshots' `rewound_ms` | It says how far a clock has gone back in all, but not when. Joins count in it too. Only argued. |
 | Selecting by the highest date so far | One reading from a clock that is years ahead would move all later ones there. Only argued. |
 
-**Tests.** `tally_cases.exports_of_adjoining_spans_miss_what_a_slow_clock_wrote`, and `a_span_that_lacks_what_a_slow_clock_wrote_in_it_has_a_gap_however_often_that_happens`.
+**Tests.** `copies_and_wrong_clocks.exports_of_adjoining_spans_miss_what_a_slow_clock_wrote`, and `a_span_that_lacks_what_a_slow_clock_wrote_in_it_has_a_gap_however_often_that_happens`.
 
 **Cost.** A batch of up to 2 kB as a clock goes back, and another as it returns. The gap is listed for all of the author's keys. A fast clock that is put right leaves a needless gap after its last date.
 

@@ -15,7 +15,7 @@ Nothing was run, so the edits below are untried. Later changes are not covered.
 | `presence/bridges.rs`, unit tests | WEAKER: two have no full heir in `watches/tests.rs`. | Port `a_word_by_hand_counts_before_a_lost_disk_has_caught_up` and `a_report_that_is_too_large_changes_nothing` (too many sessions). Done. |
 | sim `rules.rs`, withdrawals | WEAKER: `DoneOtherwise` is excused for every decision that the model has no step for. | `step.is_some_and` for `step.is_none_or`. Excuse only `Enrol` and `EndHold`, by name. |
 | planted `bridge_takes_an_old_word_for_a_new_lockout` | WEAKER: the test with a real bridge need no longer catch it. | Add `only_the_latest_word_of_isolation_counts_and_only_for_its_own_lockout` to `caught_by` again. Done, and its plant now repeats that word. The planted run was not repeated. |
-| `on_request.txt` | Doubtful: `clients_cases.withdrawal_is_final_though_the_lock_is_off` and `stress_cases.old_reading_on_a_failed_disk` are left out as races, but are not in `open.txt`, so should always hold. | Delete those two lines. |
+| `on_request.txt` | Doubtful: `clients_cases.withdrawal_is_final_though_the_lock_is_off` and `overload_and_access.old_reading_on_a_failed_disk` are left out as races, but are not in `open.txt`, so should always hold. | Delete those two lines. |
 
 ## The rest
 
@@ -26,7 +26,7 @@ Nothing was run, so the edits below are untried. Later changes are not covered.
 | ledger `reports`, `proving_dead`; fuzzing `formats`; the trend's CSV | Stricter. |
 | ledger `withdrawals`, `staleness`, `restoring`, `limits` | As strict, by the new rules. |
 | A false that is now a plant's or a script's: `load.py`, `stuck_story`, api `decisions`, plant `bridge` and `opcua` | As strict. An operator's would now be kept by the ledger, and test no bridge. |
-| `leads_cases.bridge_that_never_reached_its_node` | As strict: the undeclared original is kept, as an open case. |
+| `suspected_losses.bridge_that_never_reached_its_node` | As strict: the undeclared original is kept, as an open case. |
 | `rosters.a_retraction_by_id_stands_…` | As strict: the added wait only secures its set-up. |
 | `phone.rs`, `console.py`, membership `changes`, the lab's register | As strict: new wording, and cells that must now be filled. |
 | Other unit tests and planted bugs, `RULES_NEWEST`, the runner of cases | As strict: moved or mechanical. Only the new boarding stories waive the audit's rules. |

@@ -9,4 +9,4 @@
 **Open, and no fix is possible that keeps a trial fleet usable.** Take that fleet, and one whose dark platform has no plant at all. Every other node gets the same bytes in both. To answer `unknown` in the first is to call nothing safe
 while any one member is dark, which a trial fleet must do. To put claims in the order would not help, since this one never left its node. A register says whose a turbine is before its platform has to.
 
-**Test.** `watches_cases.claim_that_no_other_node_has_heard` is expected to fail.
+**Test.** `isolation_coverage.claim_that_no_other_node_has_heard` is expected to fail.

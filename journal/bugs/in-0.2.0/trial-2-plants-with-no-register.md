@@ -14,4 +14,4 @@ To claim each such lockout by name was weighed: it is safe until the platform's 
 **What is left.** Once a bridge has named another turbine there, the slip is missed again. That platform is then just like one which has a turbine TO44 that has yet to speak, in a fleet whose T044 has no plant.
 To doubt all turbines until each declared plant has spoken would let one turbine that is switched off stop the whole fleet's work.
 
-**Tests.** `watches_cases.trial_fleet_declares_a_plant_by_a_slip` and `trial_fleet_declares_all_its_plants`. `slip_in_plants_beside_a_bridge_for_another_turbine` is expected to fail.
+**Tests.** `isolation_coverage.trial_fleet_declares_a_plant_by_a_slip` and `trial_fleet_declares_all_its_plants`. `slip_in_plants_beside_a_bridge_for_another_turbine` is expected to fail.

@@ -10,6 +10,6 @@ and the kernel used the new one. Two minutes later the node was `isolated` with 
 
 **Fix.** The kernel's choice of source is a standby also when it is under another IPv6 prefix than `peer`. See [the design](../../design/keys-and-dials-on-any-graph.md).
 
-**Tests.** `verdict_cases.a_new_ipv6_prefix`.
+**Tests.** `clocks_and_slow_links.a_new_ipv6_prefix`.
 
 **Cost.** A firewall that cuts a node by `peer` alone must cut its other prefixes too.

@@ -9,6 +9,6 @@ nor sets the source of the answer (`IPV6_PKTINFO`, `IP_PKTINFO`). The kernel pic
 
 **Fix.** A socket with several addresses answers from the one that was called, in either family. See [the design](../../design/keys-and-dials-on-any-graph.md).
 
-**Tests.** `verdict_cases.uplinks_with_temporary_ipv6_addresses`, `a_socket_with_several_addresses_answers_from_the_one_that_was_called`.
+**Tests.** `clocks_and_slow_links.uplinks_with_temporary_ipv6_addresses`, `a_socket_with_several_addresses_answers_from_the_one_that_was_called`.
 
 **Cost.** None.

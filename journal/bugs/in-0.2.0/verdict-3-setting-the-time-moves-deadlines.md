@@ -13,4 +13,4 @@ And the fall is measured to the time in the motion, though the next head brings 
 **Fix.** Under rules 7 every deadline moves, unless the error is over 30 days and the grant is older than the new time. The node dates the motion by its machine's
 clock, and the fall is measured to that. A deadline from before the time went wrong now comes early, since nothing shows when that was.
 
-The cases are `verdict_cases.setting_the_time_ends_an_overdue_alarm` and `stewards_take_a_while_to_set_the_time`.
+The cases are `clocks_and_slow_links.setting_the_time_ends_an_overdue_alarm` and `stewards_take_a_while_to_set_the_time`.

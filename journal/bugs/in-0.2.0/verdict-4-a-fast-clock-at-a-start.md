@@ -8,6 +8,6 @@
 
 **Fix.** A current node also holds its wall clock against the most that the fleet's time can be: the upper clock of the round that proved it current, plus the age of that proof. No liar can lower that. Only the alarm changes, and not the time that the node signs.
 
-**Test.** `verdict_cases.a_node_starts_on_a_clock_55_s_fast`, `so_is_one_that_is_under_a_minute_fast_as_its_node_starts`.
+**Test.** `clocks_and_slow_links.a_node_starts_on_a_clock_55_s_fast`, `so_is_one_that_is_under_a_minute_fast_as_its_node_starts`.
 
 **Cost.** The bound is loose by about the time that a proof takes, so such a clock must be that much over 35 s fast.

@@ -10,7 +10,7 @@ No guide says so.
 
 **Fix.** The node keeps that reading in its archive every ten seconds, and counts on from it until it sees the fleet go on. Only the time for which it was down is still lost, so a request that is made in a cut after a long outage can still expire early.
 
-**Test.** The case is `verdict_cases.a_fresh_release_after_a_restart_in_a_cut`.
+**Test.** The case is `clocks_and_slow_links.a_fresh_release_after_a_restart_in_a_cut`.
 
 **Why the rest stays.** A node that was down for ten minutes has the same disk and the same wall clock as one that was down for a second while that clock jumped ten minutes ahead. To date by that clock gives the second a release that can be granted ten minutes late,
 which `a_fast_clock_neither_saves_nor_spoils_a_lock_off_after_a_restart_or_a_suspend` forbids, and so it does to refuse the request. `a_fresh_lock_off_is_granted_after_a_long_time_down_in_a_cut` is expected to fail.

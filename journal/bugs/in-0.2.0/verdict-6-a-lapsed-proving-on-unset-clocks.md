@@ -10,4 +10,4 @@ which is some rounds before that. Until then `alarm_time` is the agreed time fro
 
 **Fix.** A round that does not know the time gives a node its first proof only once the ledger has set the time since. That costs such a start a few rounds.
 
-The case is `verdict_cases.a_proving_lapses_in_a_blackout`.
+The case is `clocks_and_slow_links.a_proving_lapses_in_a_blackout`.

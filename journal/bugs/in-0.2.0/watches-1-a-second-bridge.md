@@ -8,4 +8,4 @@ Found by an independent tester of [the watches](../../design/safe-needs-a-watch.
 
 **Fix.** Every word rests on every bridge. So one that is gone or renamed takes an operator's word, even beside a plant's.
 
-**Test.** In `tests/cases/watches_cases.py`, `plants_word_hides_a_second_bridge` and `plants_word_unties_a_word_by_hand`.
+**Test.** In `tests/cases/isolation_coverage.py`, `plants_word_hides_a_second_bridge` and `plants_word_unties_a_word_by_hand`.

@@ -9,4 +9,4 @@ gives it to p001 makes it safe, with no word. In this story 0.2.0 never says `un
 
 **Fix.** A lockout rests on the register's platform as well as on the member that gave its word. That holds under rules 6 too.
 
-**Test.** `watches_cases.first_register_hides_a_dead_bridge`.
+**Test.** `isolation_coverage.first_register_hides_a_dead_bridge`.

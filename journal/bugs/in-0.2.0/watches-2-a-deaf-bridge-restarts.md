@@ -8,4 +8,4 @@ Found by an independent tester of [the watches](../../design/safe-needs-a-watch.
 
 **Fix.** That link breaks when its bridge returns from a silence, or its node starts again.
 
-**Test.** In `tests/cases/watches_cases.py`, `restart_of_a_deaf_bridge_ends_bridge_silent`.
+**Test.** In `tests/cases/isolation_coverage.py`, `restart_of_a_deaf_bridge_ends_bridge_silent`.

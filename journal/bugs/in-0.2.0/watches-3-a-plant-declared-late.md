@@ -8,4 +8,4 @@ Found by an independent tester of [the watches](../../design/safe-needs-a-watch.
 
 **Fix.** It needs a first word, whoever listens.
 
-**Test.** In `tests/cases/watches_cases.py`, `plant_that_is_declared_beside_a_bridge_is_not_missed`.
+**Test.** In `tests/cases/isolation_coverage.py`, `plant_that_is_declared_beside_a_bridge_is_not_missed`.

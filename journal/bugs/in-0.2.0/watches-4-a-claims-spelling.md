@@ -9,4 +9,4 @@ isolated. 0.2.0 has it too.
 
 **Fix.** A claim's tag begins with what all spellings share, and readers look up that range.
 
-**Test.** `watches_cases.claim_misses_another_spelling`.
+**Test.** `isolation_coverage.claim_misses_another_spelling`.

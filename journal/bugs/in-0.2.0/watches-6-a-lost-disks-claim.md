@@ -9,4 +9,4 @@ once there, and elsewhere at that node's next sign. In this story 0.2.0 never sa
 
 **Fix.** That of [oracle-1](oracle-1-a-trial-fleet-forgets-a-claim.md), which is the same fault.
 
-**Test.** `watches_cases.lost_disk_forgets_its_claim`.
+**Test.** `isolation_coverage.lost_disk_forgets_its_claim`.

@@ -8,4 +8,4 @@ Found by an independent tester of [the watches](../../design/safe-needs-a-watch.
 
 **Fix.** A lockout that outlives a disk takes a word by hand in every fleet.
 
-**Test.** In `tests/cases/watches_cases.py`, `plant_answers_for_a_lost_disk_with_no_register`.
+**Test.** In `tests/cases/isolation_coverage.py`, `plant_answers_for_a_lost_disk_with_no_register`.

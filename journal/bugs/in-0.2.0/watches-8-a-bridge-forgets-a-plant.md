@@ -9,6 +9,6 @@ hand, the next lockout is safe with no word. With no restart it is `unknown`. 0.
 
 **Fix.** The node names its `plants` to its bridges, and the MQTT bridge notes on disk each plant that it has heard. Their silence counts from its start.
 
-**Test.** `watches_cases.restarted_bridge_forgets_that_there_is_a_plant`. Also `brokers.plant_that_an_earlier_start_heard`.
+**Test.** `isolation_coverage.restarted_bridge_forgets_that_there_is_a_plant`. Also `brokers.plant_that_an_earlier_start_heard`.
 
 **Cost.** A plant that is taken away for good must be taken out of the bridge's file `*.plants`.

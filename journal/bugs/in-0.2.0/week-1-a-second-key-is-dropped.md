@@ -8,6 +8,6 @@
 
 **Fix.** Locks and NOT isolated are one decision for each key. Other commands refuse a key too many before they sign. A revocation or a withdrawal goes ahead, and says whose signature did not count.
 
-**Test.** `week_cases.two_people_hang_their_locks_at_one_terminal`, `no_key_that_was_given_is_dropped`.
+**Test.** `first_week.two_people_hang_their_locks_at_one_terminal`, `no_key_that_was_given_is_dropped`.
 
 **Cost.** A script that gives more keys than are needed now fails.

@@ -8,6 +8,6 @@
 
 **Fix.** It names the crews and the people whose vessel that is.
 
-**Tests.** `week_cases.the_dark_vessel_of_a_crew_that_was_relieved`.
+**Tests.** `first_week.the_dark_vessel_of_a_crew_that_was_relieved`.
 
 **Cost.** None.

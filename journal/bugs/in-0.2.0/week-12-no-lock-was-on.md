@@ -8,6 +8,6 @@
 
 **Fix.** It says that nobody of this crew had one on.
 
-**Test.** `week_cases.a_permit_just_after_a_relief`.
+**Test.** `first_week.a_permit_just_after_a_relief`.
 
 **Cost.** None.

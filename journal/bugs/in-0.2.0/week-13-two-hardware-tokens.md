@@ -8,6 +8,6 @@
 
 **Fix.** That refusal is expected. The prompt for a PIN names the key.
 
-**Test.** `week_cases.two_controllers_with_hardware_tokens_sign_at_one_terminal`.
+**Test.** `first_week.two_controllers_with_hardware_tokens_sign_at_one_terminal`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Neither it nor `motion propose` opens any.
 
-**Test.** `week_cases.a_new_key_is_offered_with_that_key_given`.
+**Test.** `first_week.a_new_key_is_offered_with_that_key_given`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by an independent tester of a first week by the manual.
 
 **Fix.** The page was wrong, and now says which refusals the record has. A 409 promises that nothing was signed, and to order each would let any token fill the fleet's order with what it may not do.
 
-**Test.** `week_cases.the_record_has_only_the_fleets_refusals`. It holds the log to what the page now says.
+**Test.** `first_week.the_record_has_only_the_fleets_refusals`. It holds the log to what the page now says.
 
 **Cost.** There is still no record of what a node turns away.

@@ -8,4 +8,4 @@ Found by an independent tester of a first week by the manual.
 
 **Fix.** `doctor` checks the certificate's dates, and gives two weeks' notice. The node warns as it starts, and gives the end of the one that it serves as a metric. So there is an alert, and `doctor` also sees a file that was renewed with no restart.
 
-**Test.** `week_cases.doctor_and_a_certificate_that_has_expired`, `the_doctor_fails_an_expired_certificate_until_the_node_serves_a_new_one`.
+**Test.** `first_week.doctor_and_a_certificate_that_has_expired`, `the_doctor_fails_an_expired_certificate_until_the_node_serves_a_new_one`.

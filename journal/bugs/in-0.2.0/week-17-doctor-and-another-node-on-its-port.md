@@ -8,4 +8,4 @@ Found by an independent tester of a first week by the manual.
 
 **Fix.** The metrics have a checksum of the folder's device and inode, and `doctor` believes only a node with its own. A key or a name would not tell a backup from its original.
 
-**Test.** `week_cases.doctor_and_another_node_on_its_port`.
+**Test.** `first_week.doctor_and_another_node_on_its_port`.

@@ -8,4 +8,4 @@ Found by an independent tester of a first week by the manual.
 
 **Fix.** `doctor` looks for the key in the newest roster. It and the node say in the same words that the key was replaced, and what to do. So does the guide.
 
-**Test.** `week_cases.doctor_and_a_backup_from_before_a_new_key`.
+**Test.** `first_week.doctor_and_a_backup_from_before_a_new_key`.

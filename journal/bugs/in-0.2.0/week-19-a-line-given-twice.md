@@ -8,6 +8,6 @@
 
 **Fix.** The guide says to replace the line. Writing no defaults would have broken scripts that replace it.
 
-**Test.** `week_cases.plain_http_is_allowed_as_the_page_says`.
+**Test.** `first_week.plain_http_is_allowed_as_the_page_says`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** That name is passed over.
 
-**Test.** `week_cases.a_node_is_made_on_a_volume_of_its_own`.
+**Test.** `first_week.a_node_is_made_on_a_volume_of_its_own`.
 
 **Cost.** None.

@@ -8,4 +8,4 @@ Found by an independent tester of a first week by the manual.
 
 **Fix.** 502, 504 and an answer that is cut short count as no answer, and an error's body need not be JSON.
 
-**Test.** `week_cases.the_example_outwaits_a_restart_behind_nginx`.
+**Test.** `first_week.the_example_outwaits_a_restart_behind_nginx`.

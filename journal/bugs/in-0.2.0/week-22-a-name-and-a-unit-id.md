@@ -8,6 +8,6 @@
 
 **Fix.** `turbine` and `unit_id` serve only where there is no `name`.
 
-**Test.** `week_cases.an_asset_export_has_both_a_name_and_a_unit_id`.
+**Test.** `first_week.an_asset_export_has_both_a_name_and_a_unit_id`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The role `person` carries only what is signed, and NOT isolated. A key that is given signs the word, and must be a supervisor's. Rules 6 refuse that signature, so until rules 7 the node checks the role itself and sends the word unsigned, for an `operator` token only.
 
-**Test.** `week_cases.a_technician_leaves_out_no_longer`, `a_technicians_key_and_a_persons_token_do_not_give_the_platforms_word`.
+**Test.** `first_week.a_technician_leaves_out_no_longer`, `a_technicians_key_and_a_persons_token_do_not_give_the_platforms_word`.
 
 **Cost.** People's tokens must be issued again.

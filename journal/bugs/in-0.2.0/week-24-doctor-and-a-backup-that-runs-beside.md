@@ -8,4 +8,4 @@ Found by an independent tester of a first week by the manual.
 
 **Fix.** Its check `key` fails for a twin, and notes late updates under a retired key.
 
-**Test.** `week_cases.doctor_and_a_backup_that_runs_beside_its_original`.
+**Test.** `first_week.doctor_and_a_backup_that_runs_beside_its_original`.

@@ -8,6 +8,6 @@
 
 **Fix.** It says NOT CURRENT, and so does `log`.
 
-**Test.** `week_cases.the_register_is_shown_at_a_node_that_is_cut_off`.
+**Test.** `first_week.the_register_is_shown_at_a_node_that_is_cut_off`.
 
 **Cost.** None.

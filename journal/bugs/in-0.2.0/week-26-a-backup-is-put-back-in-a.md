@@ -8,4 +8,4 @@ Found by an independent tester of a first week by the manual.
 
 **Fix.** `doctor` says that waiting will not help, and what will. The guide and the known issues say so too. **The halt stays**: [a cure was built and undone](../../design/the-lives-of-a-folder.md#a-lost-disk-among-three).
 
-**Tests.** `week_cases.a_backup_is_put_back_in_a_fleet_of_three` for `doctor`. `week_cases.fleet_of_three_goes_on_after_a_backup_is_put_back` shows the halt, and is expected to fail.
+**Tests.** `first_week.a_backup_is_put_back_in_a_fleet_of_three` for `doctor`. `first_week.fleet_of_three_goes_on_after_a_backup_is_put_back` shows the halt, and is expected to fail.

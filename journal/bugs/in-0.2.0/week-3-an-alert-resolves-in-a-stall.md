@@ -8,6 +8,6 @@
 
 **Fix.** A node with the longest order counts too, for all but silence. An alert that fires stays until some node is live.
 
-**Test.** `week_cases.the_page_for_a_crew_stands_through_a_stall`, `the_alerts_fire_when_they_should_and_only_then`.
+**Test.** `first_week.the_page_for_a_crew_stands_through_a_stall`, `the_alerts_fire_when_they_should_and_only_then`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `withdraw` and `wait` take a draft's id. A withdrawal also ends that token's other drafts of the same.
 
-**Test.** `week_cases.an_override_that_waits_for_a_signature_is_withdrawn`.
+**Test.** `first_week.an_override_that_waits_for_a_signature_is_withdrawn`.
 
 **Cost.** Any `person` or `operator` token at that node can end a draft.

@@ -8,7 +8,7 @@
 
 **Fix.** Rules 7 keep the last 4,096 ended keys, in the same map, and refuse a row that has one. An enrolment can still bring one back.
 
-**Tests.** `authority::no_row_brings_back_a_key_however_long_ago_it_ended`, `week_cases.the_founding_sheet_is_written_again_after_a_lost_phone`.
+**Tests.** `authority::no_row_brings_back_a_key_however_long_ago_it_ended`, `first_week.the_founding_sheet_is_written_again_after_a_lost_phone`.
 
 **Cost.** About 60 bytes of ledger for each ended key.
 

@@ -8,6 +8,6 @@ Found by an independent tester of a first week by the manual.
 
 **Fix.** In HTTP/1.0 the file is made first, and sent with its length. To refuse all of HTTP/1.0 would have broken the console's download behind a plain nginx.
 
-**Test.** `week_cases.the_record_is_downloaded_through_nginx_as_its_node_dies`.
+**Test.** `first_week.the_record_is_downloaded_through_nginx_as_its_node_dies`.
 
 **Cost.** There, a file of over 16 MB is refused with 413, which says what to do.

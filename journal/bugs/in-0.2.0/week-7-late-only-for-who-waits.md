@@ -8,6 +8,6 @@
 
 **Fix.** The node notes which verdicts it had only after their expiry, in `data/late.json`. It is in the record only on request, since clients compare whole records between nodes.
 
-**Test.** `week_cases.a_release_that_is_granted_after_its_expiry_is_called_late`, `a_verdict_is_in_time_only_by_both_clocks_and_with_no_restart`.
+**Test.** `first_week.a_release_that_is_granted_after_its_expiry_is_called_late`, `a_verdict_is_in_time_only_by_both_clocks_and_with_no_restart`.
 
 **Cost.** A node that was cut off also marks what the rest granted in time.

@@ -8,6 +8,6 @@
 
 **Fix.** What protects may be dated up to 30 days ahead, or by any amount if the signer's clock was never set. A first try had no bound, and signed for a fleet whose time was a year ahead.
 
-**Test.** `week_cases.a_lock_goes_on_from_a_laptop_whose_clock_is_slow`.
+**Test.** `first_week.a_lock_goes_on_from_a_laptop_whose_clock_is_slow`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The command and the page refuse on a clock over a minute before the permit's date. The command says how long ago the permit was granted, and that only its signature was checked (console-3).
 
-**Test.** `week_cases.a_lapsed_proving_is_checked_on_a_machine_whose_clock_is_behind`.
+**Test.** `first_week.a_lapsed_proving_is_checked_on_a_machine_whose_clock_is_behind`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Fix.** A pending retraction that the new fleet could not check is brought as a lost bar, and a lockout or a lock as a hold, which a person must end. `adopt` lists what is pending whenever decisions are left out.
 
-**Test.** `yard_cases.pending_retraction_under_a_key_that_is_left_out`.
+**Test.** `kept_through_refounding.pending_retraction_under_a_key_that_is_left_out`.
 
-**A second fix.** A pending revocation was still only listed. It now puts that key in doubt, so that it signs only what protects: `yard_cases.pending_revocation_under_a_key_that_is_left_out`.
+**A second fix.** A pending revocation was still only listed. It now puts that key in doubt, so that it signs only what protects: `kept_through_refounding.pending_revocation_under_a_key_that_is_left_out`.

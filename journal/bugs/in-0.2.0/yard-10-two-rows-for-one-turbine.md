@@ -10,4 +10,4 @@
 
 **Fix.** `motion draft` refuses two rows of one name before it leaves any out.
 
-**Test.** `yard_cases.motion_from_a_sheet_with_two_rows_for_a_turbine`.
+**Test.** `kept_through_refounding.motion_from_a_sheet_with_two_rows_for_a_turbine`.

@@ -10,4 +10,4 @@
 
 **Fix.** `extend` and `adopt` take in that file, and the mark of unsaved doubts, as a start does.
 
-**Test.** `yard_cases.retraction_that_a_failed_disk_owes_at_adopt`.
+**Test.** `kept_through_refounding.retraction_that_a_failed_disk_owes_at_adopt`.

@@ -10,4 +10,4 @@
 
 **Fix.** A lost bar counts once for its turbine's name, whatever has become of the row.
 
-**Test.** `yard_cases.dark_survivors_retraction_of_a_turbine_that_has_moved`.
+**Test.** `kept_through_refounding.dark_survivors_retraction_of_a_turbine_that_has_moved`.

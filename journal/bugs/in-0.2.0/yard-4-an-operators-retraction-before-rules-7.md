@@ -12,4 +12,4 @@
 The first fix had each node look back through the order and say again what its operators had said. A plant could speak in the second or two before that was final.
 To call every old bar a person's would have had each running turbine's next lockout begin in alarm.
 
-**Tests.** `upgraded::nor_with_the_first_verdict_of_rules_7_in_a_fleet_with_no_register`, `yard_cases.operators_retraction_from_before_rules_7`, `yard_cases.dark_survivors_bar_from_before_rules_7`.
+**Tests.** `upgraded::nor_with_the_first_verdict_of_rules_7_in_a_fleet_with_no_register`, `kept_through_refounding.operators_retraction_from_before_rules_7`, `kept_through_refounding.dark_survivors_bar_from_before_rules_7`.

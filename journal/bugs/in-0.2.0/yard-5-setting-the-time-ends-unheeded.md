@@ -10,4 +10,4 @@
 
 **Fix.** A node counts what is left of the 12 hours by its uptime. As it starts, it moves each entry's date by the settings of the time that followed it.
 
-**Test.** `yard_cases.unheeded_alarm_when_the_time_is_set`.
+**Test.** `kept_through_refounding.unheeded_alarm_when_the_time_is_set`.

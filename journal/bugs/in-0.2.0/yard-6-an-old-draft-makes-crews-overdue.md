@@ -10,4 +10,4 @@
 
 **Fix.** The proposing node's clock is believed if it is a minute or more from the fleet's time, either way.
 
-**Test.** `yard_cases.time_is_set_by_a_draft_of_two_hours_ago`.
+**Test.** `kept_through_refounding.time_is_set_by_a_draft_of_two_hours_ago`.

@@ -10,4 +10,4 @@
 
 **Fix.** A survivor's first log ends with a second opening record, and a log that ends so is unused.
 
-**Test.** `yard_cases.unused_folder_that_is_copied_after_adopt`.
+**Test.** `kept_through_refounding.unused_folder_that_is_copied_after_adopt`.

@@ -10,7 +10,7 @@
 
 **Fix.** A node keeps a former key's last snapshot for 30 days after a later key's has taken it in. If that key is left out, the earlier snapshot stands again, and the node vouches for it.
 
-**Test.** The case `yard_cases.readings_from_before_a_key_that_is_left_out`, and `what_a_lost_member_saved_before_it_stands_again_and_reaches_the_fleet`.
+**Test.** The case `kept_through_refounding.readings_from_before_a_key_that_is_left_out`, and `what_a_lost_member_saved_before_it_stands_again_and_reaches_the_fleet`.
 
 **Cost.** One more snapshot for each change of key, in memory and in each segment's opening, and one more kind of record.
 

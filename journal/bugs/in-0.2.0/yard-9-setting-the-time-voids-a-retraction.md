@@ -10,4 +10,4 @@
 
 **Fix.** A signed retraction names the last setting of the time. One that does not is never taken for later than its key's end. So an ended key counts on any turbine at a node that has been cut off since before the setting.
 
-**Test.** `yard_cases.pending_retraction_by_a_revoked_key_when_the_time_is_set`.
+**Test.** `kept_through_refounding.pending_retraction_by_a_revoked_key_when_the_time_is_set`.

@@ -30,4 +30,4 @@ The node has the same bytes in both.
 | Answer only once the node has caught up. | A NOT isolated must be taken in a cut, and its speaker must be told that it is saved. |
 
 **What is shown.** The answer has `may_be_a_repeat: true` while the node may lack an earlier try. A client that follows the new id learns what matters. Drafts do not have the field.
-The case is `mooring_cases.repeated_retraction_on_a_lost_disk_in_a_cut`.
+The case is `old_disks.repeated_retraction_on_a_lost_disk_in_a_cut`.

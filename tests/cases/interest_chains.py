@@ -4,8 +4,8 @@ import sys
 
 import edges
 from edges import until, within
-from links_cases import afloat, restart
-from reach_cases import INTERESTS, leave_a_chain
+from message_reach import INTERESTS, leave_a_chain
+from unused_paths import afloat, restart
 
 CASES = {}
 

@@ -1,6 +1,6 @@
 """Stories of a NOT isolated on its way from a plant to the fleet. They are played on the site of edges.py.
 
-    unshare -nm sh -c 'ip link set lo up; python3 owed_cases.py BIN_DIR [CASE...]'
+    unshare -nm sh -c 'ip link set lo up; python3 not_isolated_in_transit.py BIN_DIR [CASE...]'
 
 A case named *_control tells the same story without its trigger.
 """

@@ -1,6 +1,6 @@
 """Fleets that stop deciding, or leave a member unheard, though a supermajority is up.
 
-    core_cases.py BIN_DIR CASE
+    stalled_fleets.py BIN_DIR CASE
 
 Each case needs a network namespace of its own, `ip` and `nft`.
 """

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """What the annex of rules 7 keeps, on real processes.
 
-    python3 annex_cases.py BIN_DIR CASE
+    python3 revocations_after_restarts.py BIN_DIR CASE
 
 Run it in a network namespace of its own. It needs `iptables`.
 """
@@ -11,9 +11,9 @@ import time
 from pathlib import Path
 
 import rosters
+from kept_through_refounding import PENDING, leave_pending
 from rosters import by, cut, heal, holds, shown, until, verdict
 from tools_cases import get
-from yard_cases import PENDING, leave_pending
 
 CASES = {}
 

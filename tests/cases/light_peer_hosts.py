@@ -1,4 +1,4 @@
-"""A guest that loses its hosts. It is run as core_cases.py is, by `python3 tests/cases survey_cases`."""
+"""A guest that loses its hosts. It is run as stalled_fleets.py is, by `python3 tests/cases light_peer_hosts`."""
 
 import itertools
 import signal
@@ -6,7 +6,7 @@ import sys
 import threading
 import time
 
-import core_cases
+import stalled_fleets
 from rosters import holds, poll, until
 
 CASES = {}
@@ -54,7 +54,7 @@ def hosts_hang_in_turn(fleet, is_thin):
     while len(took) < losses and max(took, default=0) < LEAVES_HOST_WITHIN_S:
         took.append(seconds_to_leave(vessel, platforms))
     print(f"It had another after {took} s.")
-    core_cases.decides([vessel], "its last change of host")
+    stalled_fleets.decides([vessel], "its last change of host")
     holds(max(took) < LEAVES_HOST_WITHIN_S, f"it kept a silent host for {max(took)} s")
 
 
@@ -62,5 +62,5 @@ CASES["thin_guest_keeps_a_silent_host"] = lambda fleet: hosts_hang_in_turn(fleet
 CASES["thin_guest_keeps_a_silent_host_control"] = lambda fleet: hosts_hang_in_turn(fleet, is_thin=False)
 
 if __name__ == "__main__":
-    core_cases.CASES = CASES
-    sys.exit(core_cases.play(*sys.argv[1:]) if len(sys.argv) == 3 else __doc__)
+    stalled_fleets.CASES = CASES
+    sys.exit(stalled_fleets.play(*sys.argv[1:]) if len(sys.argv) == 3 else __doc__)

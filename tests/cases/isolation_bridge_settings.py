@@ -1,6 +1,6 @@
 """Safe to board and NOT isolated: a bridge's settings, a plant's forms and topics, and a node that is behind.
 
-unshare -nm sh -c 'ip link set lo up; python3 hatch_cases.py BIN_DIR [CASE...]'
+unshare -nm sh -c 'ip link set lo up; python3 isolation_bridge_settings.py BIN_DIR [CASE...]'
 """
 
 import base64
@@ -13,10 +13,10 @@ import edges
 from boarding_cases import OVER_A_MINUTE_S, TURBINES, await_safe, change_register, send_crew
 from connectors_cases import FALSE, prove_dead, retractions
 from edges import ADA, SAM, WORDS, until, within
-from ladder_cases import await_a_permit, await_the_last_repeat, has_been_retracted, says_not_isolated_in_the_cut
-from leads_cases import never_safe
+from isolation_topics import await_a_permit, await_the_last_repeat, has_been_retracted, says_not_isolated_in_the_cut
 from people import keys
-from shift_cases import fourth_node_cut_off
+from settings_and_keys import fourth_node_cut_off
+from suspected_losses import never_safe
 
 CASES = {}
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Stories of alarms and bad disks. It is run as streams.py is, by `python3 tests/cases audit_cases`."""
+"""Stories of alarms and bad disks. It is run as streams.py is, by `python3 tests/cases alarms_on_bad_disks`."""
 
 import shutil
 import signal

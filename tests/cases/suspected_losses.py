@@ -1,6 +1,6 @@
 """Losses and wrong answers that had been suspected, or were known with no test.
 
-    leads_cases.py BIN_DIR CASE
+    suspected_losses.py BIN_DIR CASE
 
 Each case needs a network namespace of its own.
 In the register T042 needs its platform's word, T044 needs none, and both are p001's.

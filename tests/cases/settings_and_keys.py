@@ -1,6 +1,6 @@
 """What people and operators use: a node's settings, backups, keys, the commands that look, and the console.
 
-python3 shift_cases.py BIN_DIR [CASE...]
+python3 settings_and_keys.py BIN_DIR [CASE...]
 
 Each case needs a network namespace of its own.
 """
@@ -17,11 +17,11 @@ from pathlib import Path
 
 import console_cases
 import edges
+from commands_and_drafts import half_signed_override
 from edges import until, within
-from kept_cases import half_signed_override
-from leads_cases import never_safe
+from first_week import ROOT, cut, found, last, locks
 from people import keys
-from week_cases import ROOT, cut, found, last, locks
+from suspected_losses import never_safe
 
 CASES = {}
 FARMS = '\n[interests]\nfarms = ["north"]\n\n[farms]\nnorth = ["p001..p004"]\n'

@@ -1,6 +1,6 @@
 """Reads and `live` in a fleet whose disks are so slow that polls keep it current.
 
-python3 annex_poll_cases.py BIN_DIR CASE
+python3 reads_on_slow_disks.py BIN_DIR CASE
 
 Run it in a network namespace of its own. It needs `iptables` and `strace`.
 """

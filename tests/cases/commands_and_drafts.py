@@ -1,6 +1,6 @@
 """The commands, sheets, drafts and `person` tokens, and what observed state keeps.
 
-    kept_cases.py BIN_DIR CASE
+    commands_and_drafts.py BIN_DIR CASE
 
 Each case needs a network namespace of its own.
 """
@@ -16,9 +16,9 @@ from pathlib import Path
 import edges
 import interests
 from edges import WORDS, Unplayable, until, within
-from leads_cases import islands, move, never_safe, plant_says_not_isolated, reaches, remove, save, shown, twin_of
+from first_week import aboard, cut, found, last, locks, sheets
 from people import keys
-from week_cases import aboard, cut, found, last, locks, sheets
+from suspected_losses import islands, move, never_safe, plant_says_not_isolated, reaches, remove, save, shown, twin_of
 
 CASES, ON_A_FLEET = {}, set()
 OVERRIDE = "override", "T043", "--remove", "bo", "--to", "sue", "--reason", "seen ashore", "--wait", 1

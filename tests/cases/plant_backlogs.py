@@ -1,6 +1,6 @@
 """A backlog behind a link that has flapped, and an edge node that loses power. They are played on the site of edges.py.
 
-unshare -nm sh -c 'ip link set lo up; python3 annex_plant_cases.py BIN_DIR [CASE...]'
+unshare -nm sh -c 'ip link set lo up; python3 plant_backlogs.py BIN_DIR [CASE...]'
 """
 
 import json
@@ -9,10 +9,10 @@ import sys
 import time
 
 import edges
+from bridge_history import await_value, stamp
 from bridges import PLANT, follow_wind, tell
 from connectors_cases import lines, passes_for_good, shown
 from edges import WORDS, until, within
-from recall_cases import await_value, stamp
 from vouching import gaps
 
 CASES = {}

@@ -1,6 +1,6 @@
 """Safe to board and NOT isolated: a plant's own forms and topics, and a node that is behind.
 
-unshare -nm sh -c 'ip link set lo up; python3 ladder_cases.py BIN_DIR [CASE...]'
+unshare -nm sh -c 'ip link set lo up; python3 isolation_topics.py BIN_DIR [CASE...]'
 """
 
 import json
@@ -11,8 +11,15 @@ import edges
 from boarding_cases import TURBINES, await_safe, change_register, send_crew, situation
 from connectors_cases import FALSE, prove_dead, retractions
 from edges import ADA, SAM, WORDS, until, within
-from leads_cases import never_safe
-from shift_cases import begin_not_isolated, console, first_node_cut_off, fourth_node_cut_off, is_barred_by, replace_key
+from settings_and_keys import (
+    begin_not_isolated,
+    console,
+    first_node_cut_off,
+    fourth_node_cut_off,
+    is_barred_by,
+    replace_key,
+)
+from suspected_losses import never_safe
 
 CASES = {}
 

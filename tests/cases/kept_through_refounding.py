@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """What a refounding, a setting of the time and the move to rules 7 must keep, on real processes.
 
-    python3 yard_cases.py BIN_DIR CASE
+    python3 kept_through_refounding.py BIN_DIR CASE
 
 Run it in a network namespace of its own. It needs `iptables`, `strace` and libfaketime.
 """

@@ -1,6 +1,6 @@
 """Stories of what a bridge vouches for, and of the history that it leaves. They are played on the site of edges.py.
 
-    unshare -nm sh -c 'ip link set lo up; python3 recall_cases.py BIN_DIR [CASE...]'
+    unshare -nm sh -c 'ip link set lo up; python3 bridge_history.py BIN_DIR [CASE...]'
 
 A case named *_control tells the same story without its trigger.
 """
@@ -17,7 +17,7 @@ import edges
 from bridges import cut, field, follow_wind, heal, metric, send_metrics
 from connectors_cases import MAP, passes_for_good, shown
 from edges import until, within
-from field_cases import Link, Tower
+from field_gateways import Link, Tower
 
 CASES = {}
 SHARED = ("--map", "scada/shared/=fleet/", *MAP)

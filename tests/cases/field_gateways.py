@@ -1,7 +1,7 @@
 """Stories of plants, gateways, brokers and spreadsheets as they are in the field. They are played on the site of
 edges.py.
 
-    unshare -nm sh -c 'ip link set lo up; python3 field_cases.py BIN_DIR [CASE...]'
+    unshare -nm sh -c 'ip link set lo up; python3 field_gateways.py BIN_DIR [CASE...]'
 
 A case named *_control tells the same story without its trigger.
 """

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Stories of gaps in history, a second order, and a disk that turns slow. It is run as streams.py is, by
-`python3 tests/cases logbook_cases`."""
+`python3 tests/cases history_gaps`."""
 
 import itertools
 import shutil
@@ -11,10 +11,10 @@ from functools import partial
 
 import restores
 import streams
+from bridge_history import stamp
 from bridges import field, metric
 from clocks import YEAR
 from connectors_cases import MAP, passes_for_good
-from recall_cases import stamp
 from restores import set_clocks, start_with_clock
 from streams import until, within
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Stories of wrong clocks, IPv6 and slow links. It is run as streams.py is, by `python3 tests/cases verdict_cases`."""
+"""Stories of wrong clocks, IPv6 and slow links."""
 
 import random
 import sys

@@ -6,9 +6,9 @@ import time
 
 import edges
 from edges import until, within
-from links_cases import afloat, keep_busy, restart, safe_turbine, standing
+from loaded_fleets import fail_flushes
 from networks import is_live, links
-from record_cases import fail_flushes
+from unused_paths import afloat, keep_busy, restart, safe_turbine, standing
 
 CASES = {}
 # The first patch comes at a random moment of the period.

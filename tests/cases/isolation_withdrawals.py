@@ -1,6 +1,6 @@
 """What a crew steps across on: plants that speak in several ways, the alarm `unheeded`, and withdrawals.
 
-    gangway_cases.py BIN_DIR [CASE...]
+    isolation_withdrawals.py BIN_DIR [CASE...]
 
 T042 needs its platform's word, and T043 and T044 need none. All three are p001's.
 """

@@ -1,6 +1,6 @@
 """An operator's and a crew's first week, by the commands as the documents print them.
 
-python3 week_cases.py BIN_DIR [CASE...]
+python3 first_week.py BIN_DIR [CASE...]
 
 It needs iptables, nginx, Prometheus, SoftHSM, OpenSSL and libfaketime.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Stories of copied folders and wrong clocks. It is run as streams.py is, by `python3 tests/cases tally_cases`."""
+"""Stories of copied folders and wrong clocks."""
 
 import sys
 import time
@@ -7,7 +7,7 @@ from functools import partial
 
 import restores
 import streams
-from recall_cases import stamp
+from bridge_history import stamp
 from restores import AUTHOR, set_clocks, start_with_clock
 from streams import until, within
 

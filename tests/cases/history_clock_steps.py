@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Stories of history beside clocks that go back. It is run as streams.py is, by `python3 tests/cases plumb_cases`."""
+"""Stories of history beside clocks that go back."""
 
 import shutil
 import sys
@@ -8,10 +8,10 @@ from functools import partial
 
 import restores
 import streams
+from bridge_history import stamp
 from clocks import YEAR
 from connectors_cases import MAP
-from logbook_cases import all_cover, listed_gaps, put_the_clock_right, quiet_moment, say_gas, start_on_a_clock
-from recall_cases import stamp
+from history_gaps import all_cover, listed_gaps, put_the_clock_right, quiet_moment, say_gas, start_on_a_clock
 from restores import AUTHOR, set_clocks, start_with_clock
 from streams import until, within
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Old disks in small fleets, changes that wait and withdrawals, on real processes.
 
-    python3 mooring_cases.py BIN_DIR CASE
+    python3 old_disks.py BIN_DIR CASE
 
 Run it in a network namespace of its own. It needs `iptables` and libfaketime.
 """
@@ -15,10 +15,10 @@ import time
 from pathlib import Path
 
 import rosters
+from kept_through_refounding import is_safe, leave_pending, plant_makes_safe
 from operator_cases import WORK_ORDER, ask, first_try_comes_late, install
 from rosters import by, cut, heal, holds, poll, shown, until, verdict
 from tools_cases import get, start
-from yard_cases import is_safe, leave_pending, plant_makes_safe
 
 CASES = {}
 

@@ -1,6 +1,6 @@
 """What a platform stands by, with several bridges, as a register arrives and beside the last release.
 
-    watches_cases.py BIN_DIR [CASE...]
+    isolation_coverage.py BIN_DIR [CASE...]
 
 T042, T043 and T044 are p001's. When a crew is sent to T043 or T044, the operator there gives the word by hand.
 """
@@ -25,8 +25,8 @@ from boarding_cases import (
     with_a_bridge,
 )
 from edges import WORDS, until
-from leads_cases import move
 from silence import Reporter
+from suspected_losses import move
 
 CASES = {}
 
