@@ -127,7 +127,7 @@ mod tests {
     }
 
     #[test]
-    fn it_holds_for_just_what_was_signed() {
+    fn a_half_aggregate_holds_for_just_what_was_signed() {
         let crypto = Crypto::new(Hash::ZERO);
         let (sound, other) = (signed(&crypto), Hash::of("test", "other"));
         let all = crypto.half_aggregate(&sound);

@@ -114,7 +114,7 @@ fn islands_that_have_never_met_mix_as_well() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn the_same_holds_at_full_size() {
+fn a_full_size_mesh_routes_around_a_cut_and_settles_evenly() {
     routes_around_a_cut_and_mixes_back_in(420, 60);
     settles_evenly_and_then_says_nothing(875, 125);
 }

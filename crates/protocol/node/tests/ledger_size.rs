@@ -153,7 +153,7 @@ fn liars_under_a_third_can_not_grow_the_ledger_past_what_can_be_fetched() {
 }
 
 #[test]
-fn nor_with_a_thousand_starts_of_each_kind_and_the_longest_numbers() {
+fn the_ledger_can_be_fetched_after_liars_add_a_thousand_incarnations_with_the_longest_numbers() {
     the_ledger_can_be_offered_after(159, Marks::Longest(Timestamp(u64::MAX)));
 }
 
@@ -168,7 +168,7 @@ fn liars_who_stay_through_years_of_new_keys_can_not_keep_an_empty_disk_away_for_
 }
 
 #[test]
-fn nor_can_those_who_stay_through_more() {
+fn an_empty_disk_has_the_ledger_in_two_minutes_though_liars_stay_through_more_new_keys() {
     the_ledger_comes_in_two_minutes_after_new_keys(5);
 }
 

@@ -69,12 +69,12 @@ fn liars_can_keep_out_neither_a_proposal_nor_every_head() {
 }
 
 #[test]
-fn nor_one_that_is_too_large_for_a_list() {
+fn liars_can_not_keep_out_a_proposal_that_is_too_large_for_a_list() {
     assert!(holds(Search::Usurper, 20).longest_calm > 28, "they do hold it up");
 }
 
 #[test]
-fn nor_can_liars_that_search_for_their_moves() {
+fn liars_that_search_for_their_moves_keep_out_neither_a_proposal_nor_every_head() {
     assert!(holds(Search::Hunt(500), 2).longest_calm > 30);
 }
 

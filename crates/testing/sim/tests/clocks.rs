@@ -112,7 +112,7 @@ fn one_clock_that_steps_is_blamed_alone() -> Outcome {
 }
 
 #[test]
-fn so_is_one_that_is_under_a_minute_fast_as_its_node_starts() -> Outcome {
+fn a_clock_that_is_under_a_minute_fast_as_its_node_starts_is_blamed_alone() -> Outcome {
     for (ahead_s, told) in [(55, Some(false)), (30, None)] {
         let mut fleet = running()?;
         set_clocks(&mut fleet, &[2], ahead_s);
@@ -128,7 +128,8 @@ fn so_is_one_that_is_under_a_minute_fast_as_its_node_starts() -> Outcome {
 }
 
 #[test]
-fn nor_does_it_though_every_node_is_restarted_or_suspended_in_turn_meanwhile() -> Outcome {
+fn no_step_of_every_clock_moves_agreed_time_though_each_node_is_restarted_or_suspended_in_turn()
+-> Outcome {
     [YEAR_S, 240, -240, -YEAR_S].into_par_iter().try_for_each(|step_s| {
         let mut fleet = running()?;
         set_clocks(&mut fleet, &ALL, step_s);
@@ -186,7 +187,8 @@ fn a_cold_start_on_unset_clocks_frees_nothing_that_was_pending() -> Outcome {
 }
 
 #[test]
-fn nor_what_was_asked_for_at_any_time_in_the_outage_at_a_node_that_stayed_up() -> Outcome {
+fn a_cold_start_on_unset_clocks_frees_nothing_that_was_asked_in_the_outage_at_a_node_that_stayed_up()
+-> Outcome {
     let outages = [0, 2, 10, 40, 110, 170, 400].map(|asked_s| [(asked_s, 2), (asked_s, 1)]);
     outages.concat().into_par_iter().try_for_each(|(asked_s, survivors)| {
         let (mut fleet, dark) = (running()?, &ALL[survivors..]);

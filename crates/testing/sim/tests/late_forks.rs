@@ -338,7 +338,7 @@ fn two_late_branches_meet_though_one_was_shown_to_an_island_that_went_on_hearing
 
 /// Such a node recalls fewer orphans when it returns.
 #[test]
-fn so_they_do_though_the_island_is_on_a_narrow_link() {
+fn two_late_branches_meet_though_the_island_is_on_a_narrow_link() {
     for mute_s in 8..12 {
         let mut story = Story::begin().unwrap();
         story.fleet.hosts[ISLAND].crash();
@@ -353,7 +353,7 @@ fn so_they_do_though_the_island_is_on_a_narrow_link() {
 
 /// The liars fill their empty slots of later rounds, with more orphans than the island recalls at once.
 #[test]
-fn so_they_do_though_the_island_is_shown_many_newer_orphans() -> Outcome {
+fn two_late_branches_meet_though_the_island_is_shown_many_newer_orphans() -> Outcome {
     let (mut story, proposal_block) = (Story::begin()?, Kind::PayloadBlock(Role::ProposalBlock));
     story.reach(90)?;
     story.fleet.cut(&[ISLAND].into());

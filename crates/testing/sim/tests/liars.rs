@@ -215,7 +215,8 @@ fn a_rival_of_a_proposal_that_left_no_entry_convicts_its_author() -> Result<(), 
 }
 
 #[test]
-fn so_it_does_when_only_the_archive_remembers_the_first() -> Result<(), Violation> {
+fn a_rival_proposal_convicts_its_author_when_only_the_archive_remembers_the_first()
+-> Result<(), Violation> {
     let (mut fleet, liar) = (live_fleet(&[1; 7])?, 3);
     fleet.hosts[liar].corrupt(Character::Silence);
     slip_in_any(&mut fleet, 0, liar, Decision::Announce(RULES_NEWEST));
@@ -277,7 +278,7 @@ fn a_node_whose_every_neighbour_lies_finds_a_way_out() {
 /// They pass everything on three seconds late, which keeps it live.
 #[test]
 #[should_panic(expected = "rounds further behind")] // docs/known-issues.md
-fn a_node_whose_every_partner_delays_keeps_up() {
+fn known_bug_a_node_whose_every_partner_delays_falls_behind() {
     let mut layout = Layout { vessels: 4, ..Layout::new(40, Profile::GEO) };
     layout.tuning.mesh.degree = 7;
     let (mut fleet, mut crews, victim) = (Fleet::started(layout, 0), Crews::new(60, 80, 0), 39);

@@ -209,7 +209,8 @@ fn a_member_that_is_put_back_to_before_its_new_key_keeps_what_it_saves_meanwhile
 }
 
 #[test]
-fn so_does_one_that_is_put_back_more_often_than_it_has_says() -> Outcome {
+fn a_member_that_is_put_back_more_often_than_it_has_says_keeps_what_it_saves_meanwhile() -> Outcome
+{
     put_back_to_the_old_key(20)
 }
 

@@ -75,7 +75,8 @@ fn a_dead_bridges_values_are_not_good_though_no_neighbour_can_get_its_platforms_
 }
 
 #[test]
-fn nor_are_they_at_a_light_peer_that_hears_only_that_platform() -> Result<(), Violation> {
+fn a_dead_bridges_values_are_not_good_at_a_light_peer_that_hears_only_that_platform()
+-> Result<(), Violation> {
     let mut site = Site::new()?;
     site.fleet.hosts[0].crash();
     site.fleet.hosts[0].paths.is_metered = true;

@@ -276,7 +276,7 @@ fn a_repeat_that_is_older_than_the_ledgers_keys_is_not_refused_while_its_entry_i
 }
 
 #[test]
-fn nor_is_the_signature_on_a_draft_that_may_be_one_and_a_draft_with_no_key_does_not_wait() {
+fn a_draft_that_may_repeat_a_missing_entry_is_not_signed_and_a_draft_with_no_key_does_not_wait() {
     let mut fleet = Fleet::with_register(4);
     fleet.start_all();
     fleet.await_state(0, "live");
@@ -334,7 +334,7 @@ fn a_repeat_of_a_retraction_with_its_key_gives_the_same_decision() {
 }
 
 #[test]
-fn so_does_the_repeat_of_one_that_was_answered_with_another_of_another_reason() {
+fn a_repeat_of_a_retraction_that_was_answered_with_another_gives_that_same_decision() {
     let mut fleet = Fleet::live(4);
     let plain = Caller::operator(&fleet, 0);
     plain.grant(lockout("T1"));

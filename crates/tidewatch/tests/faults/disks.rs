@@ -51,7 +51,7 @@ fn take_a_copy(fleet: &mut Fleet) {
 }
 
 #[test]
-fn a_lost_disk() {
+fn a_node_recovers_from_a_lost_disk() {
     recovers_from(|_| {}, |fleet| shell(fleet, "rm -r data"));
 }
 
@@ -95,24 +95,24 @@ fn a_node_whose_program_was_replaced_starts_afresh_as_the_release_that_it_is() {
 }
 
 #[test]
-fn an_old_disk() {
+fn a_node_recovers_from_an_old_disk() {
     recovers_from(take_a_copy, |fleet| shell(fleet, "rm -r data; mv old data"));
 }
 
 #[test]
-fn an_old_disk_copied_over_the_new() {
+fn a_node_recovers_from_an_old_disk_copied_over_the_new() {
     recovers_from(take_a_copy, |fleet| shell(fleet, "cp -a old/. data"));
 }
 
 #[test]
-fn a_backup_of_a_running_node() {
+fn a_node_recovers_from_a_backup_of_a_running_node() {
     let back_up =
         |fleet: &mut Fleet| shell(fleet, &format!("'{TIDEWATCH}' backup --dir . ../backup"));
     recovers_from(back_up, |fleet| shell(fleet, "rm -r ./*; cp -a ../backup/. ."));
 }
 
 #[test]
-fn damage_all_through_the_log_and_the_database() {
+fn a_node_recovers_from_damage_all_through_the_log_and_the_database() {
     let harm = |fleet: &Fleet| {
         for name in [DECISION_LOG, DATABASE] {
             let path = fleet.folder(VICTIM).join("data").join(name);

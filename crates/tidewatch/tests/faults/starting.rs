@@ -15,7 +15,7 @@ fn assert_refuses_to_start(fleet: &Fleet, saying: &str) {
 }
 
 #[test]
-fn a_second_process_on_one_folder_even_after_its_data_is_deleted() {
+fn a_second_process_refuses_to_start_on_one_folder_even_after_its_data_is_deleted() {
     let mut fleet = Fleet::found(1);
     fleet.start(0);
     assert_refuses_to_start(&fleet, "already running");
@@ -24,7 +24,7 @@ fn a_second_process_on_one_folder_even_after_its_data_is_deleted() {
 }
 
 #[test]
-fn a_busy_port() {
+fn a_node_refuses_to_start_on_a_busy_port() {
     let fleet = Fleet::found(1);
     let busy = UdpSocket::bind(fleet.nodes[0].peer).unwrap();
     assert_refuses_to_start(&fleet, "change `peer`");
@@ -34,7 +34,7 @@ fn a_busy_port() {
 }
 
 #[test]
-fn a_bad_config() {
+fn a_node_refuses_to_start_on_a_bad_config() {
     let fleet = Fleet::found(1);
     let path = fleet.folder(0).join("config.toml");
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("vessel", "vesel")).unwrap();
@@ -42,7 +42,7 @@ fn a_bad_config() {
 }
 
 #[test]
-fn another_node_s_data() {
+fn a_node_refuses_to_start_on_another_nodes_data() {
     let fleet = Fleet::found(2);
     fs::remove_dir_all(fleet.folder(0).join("data")).unwrap();
     fs::rename(fleet.folder(1).join("data"), fleet.folder(0).join("data")).unwrap();

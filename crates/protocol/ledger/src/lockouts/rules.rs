@@ -254,7 +254,7 @@ mod tests {
 
     /// It compares the best of many tries, on which a busy machine has no effect.
     #[test]
-    fn it_takes_no_longer_to_send_a_crew_among_thousands_than_among_a_few() {
+    fn a_dispatch_takes_no_longer_among_thousands_of_lockouts_than_among_a_few() {
         let holder = Owner::Token(MemberId(0), None);
         let crew = |number: usize| {
             let (crew, dispatcher) = (format!("{}{number}", "C".repeat(58)), holder.clone());

@@ -64,7 +64,7 @@ impl Fleet {
 }
 
 #[test]
-fn it_is_a_persons_with_no_signature_or_a_bad_one() {
+fn a_retraction_with_no_signature_or_a_bad_one_is_a_persons_bar() {
     for signers in [&[][..], &["adda:ada"], &["sam:ada"]] {
         let mut fleet = Fleet::with(&founding());
         fleet.ask(PLATFORM, signers, retraction("T002")).unwrap();
@@ -92,7 +92,7 @@ fn whoever_answers_one_from_before_the_lockout_must_name_it() {
 }
 
 #[test]
-fn a_proving_only_suspends_it() {
+fn a_proving_only_suspends_a_bar() {
     let (mut fleet, ..) = Fleet::at_work();
     fleet.ask(VESSEL, &["ada"], retraction("T002")).unwrap();
     fleet.ask(VESSEL, &["sam", "cat"], proving(&fleet, "sam")).unwrap();
@@ -112,7 +112,7 @@ fn a_proving_only_suspends_it() {
 }
 
 #[test]
-fn it_follows_its_turbine_through_every_spelling() {
+fn a_bar_follows_its_turbine_through_every_spelling() {
     for spellings in [
         &["A01-02", "A0102"][..],
         &["A0102", "A01-02"],
@@ -140,7 +140,7 @@ fn a_name_that_becomes_two_rows_bars_each_until_its_own_report() {
 }
 
 #[test]
-fn one_that_rules_6_left_under_an_old_spelling_stands_and_can_be_lifted() {
+fn a_bar_that_rules_6_left_under_an_old_spelling_stands_and_can_be_lifted() {
     let founding = Amendment { turbines: vec![turbine("A01-02", false)], ..founding() };
     let mut fleet = Fleet::on_rules_6(&founding);
     fleet.ask(VESSEL, &["ada"], retraction("A01-02")).unwrap();
@@ -185,7 +185,7 @@ fn the_id_of_any_live_grant_names_its_turbine() {
 }
 
 #[test]
-fn one_that_bars_nothing_is_refused() {
+fn a_retraction_that_bars_nothing_is_refused() {
     let (mut fleet, ..) = Fleet::at_work();
     assert_eq!(fleet.ask(VESSEL, &["ada"], by_id(Hash([7; 32]))), Err(Refusal::NoSuchLockout));
 
@@ -196,7 +196,7 @@ fn one_that_bars_nothing_is_refused() {
 }
 
 #[test]
-fn its_record_names_no_turbine_that_it_did_not_bar() {
+fn a_retractions_record_names_no_turbine_that_it_did_not_bar() {
     let anothers = Turbine { platform: Some("p002".into()), ..turbine("A12", false) };
     let turbines = vec![anothers, turbine("A0102", false)];
     let mut fleet = Fleet::with(&Amendment { turbines, ..founding() });

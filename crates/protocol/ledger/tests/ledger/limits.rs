@@ -22,7 +22,7 @@ fn two_names_that_differ_only_by_a_hyphen_get_one_lockout() {
 }
 
 #[test]
-fn either_reading_of_such_a_name_finds_its_lockout_its_crew_and_its_row() {
+fn either_reading_of_an_ambiguous_name_finds_its_lockout_its_crew_and_its_row() {
     let mut fleet = Fleet::of(4);
     let [held, other] = ["A01-02", "B1"].map(|it| fleet.decide(0, lockout(it)).unwrap());
     let crew = fleet.decide(0, dispatch(held, "C01-02")).unwrap();
@@ -124,7 +124,7 @@ fn a_zone_in_an_address_gets_into_no_ledger() {
 /// docs/reference/promises.md: "A saved proposal ends final or refused, exactly once."
 #[test]
 #[should_panic(expected = "it has no verdict")] // docs/known-issues.md
-fn a_proposal_that_waits_through_a_thousand_later_starts_still_gets_a_verdict() {
+fn known_bug_a_proposal_that_waits_through_a_thousand_later_incarnations_gets_no_verdict() {
     let mut fleet = Fleet::of(4);
     let lasting = |start| Memory::Lasting.start(IncarnationId(start)).0;
     let waiting = fleet.sign_as(0, lasting(0), 0, lockout("T1"));

@@ -14,7 +14,7 @@ fn overriding() -> (Fleet, Decision) {
 }
 
 #[test]
-fn one_that_was_refused_as_expired_can_not_be_brought_back() {
+fn a_motion_that_was_refused_as_expired_can_not_be_brought_back() {
     let (mut fleet, motion) = overriding();
     let hasty = Request { expires_in: Some(MINUTE), ..Request::by("ada", motion.clone()) };
     let hasty = fleet.sign_request(0, hasty);
@@ -25,7 +25,7 @@ fn one_that_was_refused_as_expired_can_not_be_brought_back() {
 }
 
 #[test]
-fn nor_can_one_that_its_proposer_first_showed_without_its_approvals() {
+fn a_motion_can_not_be_brought_back_after_its_proposer_showed_it_without_approvals() {
     let (mut fleet, motion) = overriding();
     let Decision::Motion(mut stripped) = motion.clone() else { panic!() };
     stripped.approvals.clear();
@@ -47,7 +47,7 @@ fn a_copy_by_another_member_neither_takes_effect_nor_spoils_it() {
 }
 
 #[test]
-fn a_liar_can_have_only_a_few_unapproved_ones_remembered() {
+fn a_liar_can_have_only_a_few_unapproved_motions_remembered() {
     let mut fleet = Fleet::of(4);
     let mut bytes = Vec::new();
     for _ in 0..100 {
@@ -60,7 +60,7 @@ fn a_liar_can_have_only_a_few_unapproved_ones_remembered() {
 }
 
 #[test]
-fn one_that_there_was_no_room_to_remember_can_not_be_brought_back_either() {
+fn a_refused_motion_that_there_was_no_room_to_remember_can_not_be_brought_back() {
     let (mut fleet, motion) = overriding();
     for _ in 0..16 {
         let unapproved = fleet.motion(Act::Remove { member: "p002".into() }, &[]);

@@ -131,7 +131,7 @@ fn a_lock_made_in_a_cut_outlasts_any_number_of_signatures_at_other_nodes() {
 
 /// docs/known-issues.md: the ledger can't remember every signature.
 #[test]
-fn but_at_its_own_node_it_can_grow_too_old_to_tell() {
+fn a_delayed_lock_is_refused_once_its_own_node_has_judged_many_later_signatures() {
     let (mut fleet, id, _) = Fleet::at_work();
     let lost_with_its_disk =
         fleet.signed(2, &["sam"], LockOn { lockout: id, person: "sam".into() });

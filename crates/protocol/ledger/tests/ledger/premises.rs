@@ -85,7 +85,7 @@ fn the_stewards_override_is_refused_after_a_visit() {
 }
 
 #[test]
-fn nor_does_a_change_undo_a_row_that_was_changed_and_changed_back() {
+fn a_waiting_change_of_the_register_is_refused_if_its_row_was_changed_and_changed_back() {
     let needs = |it| Amendment { turbines: vec![turbine("T001", it)], ..Amendment::default() };
     let eve = row("eve", None, Role::Controller);
     let no_eve = Amendment { remove_people: vec!["eve".into()], ..Amendment::default() };

@@ -171,7 +171,7 @@ fn a_consistency_proof_leads_to_a_later_root_from_the_order_that_came_before_it_
 /// The founders' keys sign another history. Nothing in it or in genesis says that they have been replaced.
 #[test]
 #[should_panic(expected = "retired keys have proved it")] // Open: K39
-fn retired_keys_can_not_prove_a_grant_that_the_fleet_never_made() {
+fn known_bug_retired_keys_can_prove_a_grant_that_the_fleet_never_made() {
     let (fleet, mut forgers) = (turned_over(), Fleet::found(turned_over().genesis));
     forgers.decide(0, lockout("X1")).unwrap();
     assert!(finality(&forgers, 1).verify(&fleet.genesis).is_err(), "retired keys have proved it");

@@ -28,7 +28,7 @@ fn basis(fleet: &Fleet) -> Option<Basis> {
 }
 
 #[test]
-fn it_takes_a_supervisor_and_a_controller_who_is_someone_else() {
+fn a_proving_takes_a_supervisor_and_a_controller_who_is_someone_else() {
     let (mut fleet, _) = awaiting_a_report();
     for (person, signers, refusal) in [
         ("sam", &["sam"][..], Refusal::SignatureNeeded),
@@ -49,7 +49,7 @@ fn it_takes_a_supervisor_and_a_controller_who_is_someone_else() {
 }
 
 #[test]
-fn it_lasts_from_its_signing_and_no_permit_outlasts_it() {
+fn a_proving_lasts_from_its_signing_and_no_permit_outlasts_it() {
     let (mut fleet, id) = awaiting_a_report();
     let request = fleet.signed(VESSEL, &["sam", "cat"], proving(&fleet, "sam"));
     let until = fleet.time.after(HOUR);

@@ -99,7 +99,7 @@ fn what_may_repeat_a_forgotten_key_is_refused_but_for_a_lockout_under_rules_6() 
 }
 
 #[test]
-fn so_is_a_lockout_whose_author_claimed_to_know_every_key_as_release_0_2_0_did() {
+fn an_old_lockout_is_refused_if_its_author_claimed_to_know_every_key_as_release_0_2_0_did() {
     let mut fleet = long_after_a_lockout(7);
     let spare = of_another_start(&fleet, 0, u64::MAX, lockout("T1"));
     assert_eq!(fleet.order(&[&spare]), [Err(Refusal::TooOld)]);

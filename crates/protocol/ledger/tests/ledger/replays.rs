@@ -141,7 +141,7 @@ proptest! {
 
     /// Each start is wide, so that a few dozen are more than the ledger keeps.
     #[test]
-    fn nor_is_anything_judged_twice_when_lasting_starts_are_forgotten(
+    fn nothing_is_judged_twice_when_lasting_incarnations_are_forgotten(
         origins in prop::collection::vec((0..60u64, 0..3u64, 0..50u64), 0..200),
     ) {
         let mut fleet = Fleet::of(1);

@@ -44,7 +44,7 @@ fn any_members_retraction_with_no_signature_that_holds_is_a_persons_bar_in_its_t
 }
 
 #[test]
-fn it_stands_whatever_has_happened_while_it_waited() {
+fn a_retraction_stands_whatever_has_happened_while_it_waited() {
     let meanwhile: [fn(&mut Fleet); 4] = [
         |fleet| fleet.wait(DAY * 400),
         |fleet| _ = fleet.ask(0, &["cat"], Decision::Revoke { person: "sue".into() }).unwrap(),
@@ -109,7 +109,7 @@ fn the_plant_alone_does_not_overrule_a_person() {
 }
 
 #[test]
-fn it_holds_for_the_next_lockout_even_of_a_turbine_with_no_platform() {
+fn a_retraction_holds_for_the_next_lockout_even_of_a_turbine_with_no_platform() {
     let turbines = vec![Turbine { platform: None, ..turbine("T003", false) }];
     let mut fleet = Fleet::with(&Amendment { turbines, ..founding() });
     fleet.ask(VESSEL, &["ada"], retraction("T003")).unwrap();
@@ -141,7 +141,7 @@ fn no_plant_overrules_a_person_under_a_later_lockout_either() {
 
 /// Its node chooses both the request and the name that goes beside it.
 #[test]
-fn it_is_of_the_turbine_that_its_words_name() {
+fn a_signed_retraction_is_of_the_turbine_that_its_signed_text_names() {
     let (mut fleet, ..) = Fleet::at_work();
     let other = fleet.ask(0, &["sam"], lockout("T001")).unwrap();
     for decision in [retraction("T001"), Decision::Retraction(Retracted::Lockout(other))] {
@@ -159,7 +159,7 @@ fn it_is_of_the_turbine_that_its_words_name() {
 }
 
 #[test]
-fn its_node_can_not_play_it_again_in_its_signers_name_however_much_its_signer_has_signed_since() {
+fn a_node_can_not_replay_a_retraction_in_its_signers_name_however_much_was_signed_since() {
     for (later, count) in [(lockout("T002"), 5), (retraction("T001"), 300)] {
         let (mut fleet, ..) = Fleet::at_work();
         let report = fleet.signed(VESSEL, &["sue"], retraction("T002"));

@@ -80,7 +80,7 @@ fn a_crew_is_restored_once_whoever_sent_it_and_is_no_permit() {
 }
 
 #[test]
-fn one_that_has_expired_holds_its_turbine_and_is_busy_however_late_it_comes() {
+fn a_restored_dispatch_that_has_expired_holds_its_turbine_and_crew_however_late_it_comes() {
     let (mut old, id) = locked_out();
     let sent = signed(&mut old, LOST, "sam", dispatch(id, "C1"));
     let mut new = refounded(old);
@@ -225,7 +225,7 @@ fn a_key_that_was_replaced_is_made_void_once_and_only_on_a_controllers_recent_si
 }
 
 #[test]
-fn so_is_one_that_enough_stewards_replaced() {
+fn a_key_that_enough_stewards_replaced_is_made_void_after_a_refounding() {
     for (stewards, is_void) in [(&[0][..], false), (&[0, 1], true)] {
         let (mut old, _) = locked_out();
         let mut rows = founding_people();

@@ -35,7 +35,7 @@ fn new_rules_take_four_fifths_of_the_weight_and_the_stewards_and_begin_an_epoch(
 
 #[test]
 #[should_panic(expected = "NotReady")] // docs/known-issues.md
-fn liars_under_a_third_can_not_hold_back_new_rules() {
+fn known_bug_liars_under_a_third_can_hold_back_new_rules() {
     let mut fleet = Fleet::of(10);
     (0..7).for_each(|honest| announce(&mut fleet, honest, RULES_NEWEST + 1));
     fleet.enact(Act::Rules { version: RULES_NEWEST + 1 }).unwrap();

@@ -25,7 +25,7 @@ fn after_a_year_ahead(fleet: &mut Fleet, meanwhile: impl FnOnce(&mut Fleet)) -> 
 }
 
 #[test]
-fn it_does_not_lapse_and_serves_once_and_work_goes_on() {
+fn a_motion_to_set_the_time_does_not_lapse_and_serves_once_and_work_goes_on() {
     let (mut fleet, id, crew) = Fleet::at_work();
     let motion = after_a_year_ahead(&mut fleet, |_| {});
     assert_eq!(fleet.ledger.times_set(), 1);
@@ -55,7 +55,7 @@ fn what_frees_and_was_not_judged_is_void_and_what_protects_stands() {
 }
 
 #[test]
-fn so_it_is_with_tokens_and_the_stewards_own_override_and_after_each_setting() {
+fn each_setting_of_the_time_voids_pending_releases_by_tokens_and_overrides_by_stewards() {
     let mut fleet = Fleet::of(4);
     let id = fleet.decide(1, lockout("T1")).unwrap();
     for _ in 0..2 {

@@ -235,7 +235,7 @@ fn a_handover_says_whether_it_is_of_the_lockout_or_the_dispatch() {
 
 #[test]
 #[should_panic(expected = "a touch at a console revoked a key")] // Open: K41
-fn a_console_can_not_misuse_a_touch_for_what_protects() {
+fn known_bug_a_console_can_misuse_a_touch_for_what_protects() {
     let fleet = &mut with_phones(Some(SIGNING_ORIGIN));
     let verdict = touch(fleet, CONSOLE, "cat", Decision::Revoke { person: "bo".into() });
     assert!(verdict.is_err(), "a touch at a console revoked a key");

@@ -32,7 +32,7 @@ fn moved() -> Amendment {
 }
 
 #[test]
-fn of_a_refounding() {
+fn no_field_of_a_refounding_can_be_tampered_with() {
     let (mut fleet, id, _) = Fleet::at_work();
     let lock = fleet.lock_on(id, "ada");
     fleet.ask(1, &["ada"], Decision::LockOff { lock }).unwrap();
@@ -49,7 +49,7 @@ fn of_a_refounding() {
 }
 
 #[test]
-fn of_a_motion() {
+fn no_field_of_a_motion_can_be_tampered_with() {
     let (mut fleet, id, _) = Fleet::at_work();
     let handover = Act::Handover { grant: fleet.grant(id), to: "sue".into() };
     for act in
@@ -61,7 +61,7 @@ fn of_a_motion() {
 }
 
 #[test]
-fn of_a_permit_or_a_chain_of_rosters() {
+fn no_field_of_a_permit_or_a_chain_of_rosters_can_be_tampered_with() {
     let (mut fleet, ..) = Fleet::safe_at_work();
     fleet.enact(admit(4, 1)).unwrap();
     let (crypto, first) = (&fleet.crypto, || fleet.genesis.roster());
@@ -74,7 +74,7 @@ fn of_a_permit_or_a_chain_of_rosters() {
 
 /// The name of the token that carried it, and its node's receipt, are that node's own word.
 #[test]
-fn of_what_people_sign() {
+fn no_field_of_what_people_sign_can_be_tampered_with() {
     let (mut fleet, ..) = Fleet::at_work();
     let id = fleet.ask(0, &["sam"], lockout("T001")).unwrap();
     let (mut request, _) = fleet.draft(1, dispatch(id, "C2"));

@@ -58,7 +58,7 @@ fn no_plant_lifts_an_operators_retraction_whatever_rules_6_made_of_it() {
 }
 
 #[test]
-fn nor_one_that_comes_from_a_member_that_has_yet_to_announce_rules_7() {
+fn no_plant_lifts_a_retraction_from_a_member_that_has_yet_to_announce_rules_7() {
     for has_announced in [false, true] {
         let mut fleet = Fleet::found(Genesis { rules: 6, ..trial::genesis(&[1; 5]) });
         fleet.decide(0, lockout("T1")).unwrap();
@@ -79,7 +79,7 @@ fn nor_one_that_comes_from_a_member_that_has_yet_to_announce_rules_7() {
 }
 
 #[test]
-fn nor_with_the_first_verdict_of_rules_7_in_a_fleet_with_no_register() {
+fn no_plant_lifts_an_operators_retraction_as_rules_7_begin_in_a_fleet_with_no_register() {
     for is_retracted in [true, false] {
         let mut fleet = Fleet::found(Genesis { rules: 6, ..trial::genesis(&[1; 4]) });
         fleet.decide(0, lockout("T1")).unwrap();

@@ -50,7 +50,7 @@ fn refounded(old: Fleet) -> Fleet {
 }
 
 #[test]
-fn one_made_at_another_node_stands_through_a_new_key_and_a_refounding() {
+fn a_withdrawal_made_at_another_node_stands_through_a_new_key_and_a_refounding() {
     for change in [rotated, refounded, |fleet| rotated(refounded(fleet))] {
         let (mut fleet, request) = leaving();
         let off = fleet.sign_request(HERE, request.clone());
@@ -72,7 +72,7 @@ fn one_made_at_another_node_stands_through_a_new_key_and_a_refounding() {
 
 /// It has heard of the lock-off, and not yet of the lock.
 #[test]
-fn one_that_is_drafted_at_a_node_that_lags_stands() {
+fn a_withdrawal_that_is_drafted_at_a_lagging_node_stands() {
     let (mut fleet, id, _) = Fleet::at_work();
     let lagging = fleet.ledger.clone();
     let off = LockOff { lock: fleet.lock_on(id, "ada") };
@@ -88,7 +88,7 @@ fn one_that_is_drafted_at_a_node_that_lags_stands() {
 }
 
 #[test]
-fn one_that_is_signed_for_another_turbine_is_refused() {
+fn a_withdrawal_that_is_signed_for_another_turbine_is_refused() {
     let (mut fleet, request) = leaving();
     let off = fleet.sign_request(HERE, request);
     let (mut request, _) = fleet.draft(THERE, withdraw(&off));
@@ -122,7 +122,7 @@ fn a_copy_that_its_signer_never_signed_can_not_be_withdrawn_in_place_of_the_real
 }
 
 #[test]
-fn nor_can_a_node_withdraw_an_unsigned_copy_by_itself() {
+fn a_node_can_not_withdraw_an_unsigned_copy_by_itself() {
     let (mut fleet, real) = leaving();
     let shown = fleet.sign(HERE, real.decision);
     assert_eq!(fleet.decide(HERE, withdraw(&shown)), Err(Refusal::NotWithdrawable));
@@ -223,7 +223,7 @@ fn a_tokens_first_try_that_its_disk_has_forgotten_goes_with_the_second() {
 }
 
 #[test]
-fn so_it_does_however_many_withdrawals_follow_from_its_node() {
+fn a_tokens_forgotten_first_try_is_withdrawn_with_the_second_however_many_withdrawals_follow() {
     let mut fleet = Fleet::of(4);
     let release = Decision::Release { lockout: fleet.decide(0, lockout("T1")).unwrap() };
     let forgotten = fleet.sign_as(0, 1, 0, release.clone());
@@ -271,7 +271,7 @@ fn the_largest_change_of_the_register_can_be_withdrawn() {
 }
 
 #[test]
-fn so_can_the_largest_override() {
+fn the_largest_override_can_be_withdrawn() {
     let (mut fleet, lockout, _) = Fleet::at_work();
     let people = Vec::from_iter((0..24).map(|it| format!("a-very-long-name-{it:03}")));
     let seen = Aboard { people: people.clone(), ..fleet.live().aboard() };
@@ -302,7 +302,7 @@ fn one_controller_can_not_hold_up_two_others_by_withdrawing() {
 }
 
 #[test]
-fn nor_can_he_once_one_of_them_has_withdrawn_the_like() {
+fn one_controller_can_not_hold_up_two_others_after_one_of_them_has_withdrawn_a_like_request() {
     let mut rows = founding();
     rows.people.push(person("cal", Role::Controller));
     let mut fleet = Fleet::with(&rows);

@@ -96,7 +96,7 @@ impl Bench {
 
 /// 625 answers are 20 s of the link.
 #[test]
-fn it_fills_its_share_and_a_third_of_liars_cost_little() {
+fn fetching_fills_its_share_of_the_link_and_a_third_of_liars_cost_little() {
     assert!((20.0..21.5).contains(&Bench::wanting(625, &[HONEST; 12]).seconds_to_finish()));
     for liar in [SILENT, Some(Verdict::Lacking), Some(Verdict::False)] {
         let neighbours = [[liar; 4], [HONEST; 4], [HONEST; 4]].concat();

@@ -89,13 +89,13 @@ fn liars_can_not_aim_the_fleet_at_a_third_party() {
 }
 
 #[test]
-fn nor_at_its_subnet() {
+fn liars_can_not_aim_the_fleet_at_a_third_partys_subnet() {
     aim_at_one_subnet(|port| [203, 0, 113, port as u8]);
 }
 
 #[test]
 #[should_panic(expected = "dials by the minute")] // docs/known-issues.md
-fn nor_at_strangers_in_a_subnet_that_holds_a_member() {
+fn known_bug_liars_can_aim_dials_at_strangers_in_a_subnet_that_holds_a_member() {
     aim_at_one_subnet(|port| [198, 18, 0, 50 + (port % 200) as u8]);
 }
 

@@ -84,7 +84,7 @@ fn the_last_platform_takes_every_vessel_even_if_its_bytes_are_dear() {
 
 #[test]
 #[should_panic(expected = "some have had no turn")] // Open: halts-2
-fn vessels_take_turns_at_a_last_platform_whose_link_is_too_thin_for_them_all() {
+fn known_bug_some_vessels_get_no_turn_at_a_last_platform_with_a_thin_link() {
     let mut sea = Sea::new(2, 26, one);
     let thin = tidewatch_mesh::Capacity { up_bits_s: 64_000, down_bits_s: 128_000 };
     sea.hosts[1].mesh.set_capacity(thin);

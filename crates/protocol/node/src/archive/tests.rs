@@ -247,7 +247,7 @@ fn returning_together() {
 }
 
 #[test]
-fn its_members_keys_count_as_known_only_up_to_the_first_keyed_entry_that_is_missing() {
+fn the_owners_idempotency_keys_count_as_known_only_up_to_the_first_missing_keyed_entry() {
     let genesis = trial::genesis(&[1]);
     let (crypto, author) = (Crypto::simulated(genesis.fleet()), MemberId(0));
     let mut ledger = Ledger::found(&genesis);

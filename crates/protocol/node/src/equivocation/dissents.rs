@@ -126,7 +126,7 @@ mod tests {
     }
 
     #[test]
-    fn so_it_is_though_a_hundred_do() {
+    fn every_neighbour_is_told_of_a_lie_though_a_hundred_liars_go_on_attesting_falsely() {
         assert_all_are_told_of_the_first_lie(100);
     }
 }

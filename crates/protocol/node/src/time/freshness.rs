@@ -379,7 +379,7 @@ mod tests {
 
     /// Another node may have decided that round before the nonce was drawn.
     #[test]
-    fn nor_until_the_round_four_below_that_quorum_is_decided() {
+    fn a_nonce_proves_nothing_until_the_round_four_below_its_quorum_is_decided() {
         assert_eq!(look(CARRIED_IN + 9, CARRIED_IN - 3).1, None);
     }
 

@@ -517,7 +517,7 @@ mod tests {
     }
 
     #[test]
-    fn so_it_is_though_its_members_clock_is_ten_minutes_out() {
+    fn a_call_is_answered_between_replays_though_its_members_clock_is_ten_minutes_out() {
         assert!(is_answered_among_hoarded_calls(12_000), "it is never answered");
     }
 

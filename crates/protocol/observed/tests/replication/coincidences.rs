@@ -166,7 +166,7 @@ fn a_repeat_on_a_backup_that_is_several_keys_behind_replaces_no_later_reading() 
 }
 
 #[test]
-fn nor_does_it_if_that_was_written_before_the_first_was_back() {
+fn a_repeat_on_an_old_backup_replaces_no_reading_written_before_the_first_copy_was_back() {
     let story = |is_early: bool| after_a_repeat_from_keys_ago(1, !is_early);
     assert_ends_in(register(2), story, "the repeat stands");
 }
@@ -247,7 +247,7 @@ fn a_removal_after_a_repeat_takes_the_first_too_though_that_batch_itself_removed
 }
 
 #[test]
-fn and_though_no_log_has_the_first() {
+fn a_removal_after_a_repeat_takes_the_first_copy_too_though_no_log_has_that_copy() {
     let story = |is_lost_too: bool| {
         let first = |network: &mut Network| send(network, "first", &[insert("p001/alarms", "GAS")]);
         let mut network = beside_a_backup(first, |network| {
@@ -321,12 +321,12 @@ fn total_after_a_crossed_batch_of(adds: usize, is_lost_too: bool) -> Option<Cont
 }
 
 #[test]
-fn it_counts_once_however_many_keys_it_adds_to() {
+fn a_batch_that_two_disks_took_for_a_repeat_counts_once_however_many_keys_it_adds_to() {
     assert_eq!(total_after_a_crossed_batch_of(65, false), counter(205));
 }
 
 #[test]
-fn so_it_does_though_the_backup_is_lost_too() {
+fn a_batch_that_two_disks_took_for_a_repeat_counts_once_though_the_backup_is_lost_too() {
     let story = |is_one_more| total_after_a_crossed_batch_of(64 + usize::from(is_one_more), true);
     assert_ends_in(counter(205), story, "the total is wrong");
 }
@@ -401,7 +401,7 @@ fn a_mark_is_given_to_what_a_backup_wrote_under_a_former_key_unless_it_is_a_repe
 }
 
 #[test]
-fn nor_does_that_repeat_stand_if_its_first_comes_after_the_node_has_caught_up() {
+fn a_repeated_mark_does_not_stand_if_its_first_copy_comes_after_the_node_has_caught_up() {
     let mut network = after_a_backups_write(&[mark("p001/r")], &[set("p001/r", 5)]);
     send_with_ticket(&mut network, "first", &[mark("p001/r")]);
     network.link(vec![(0, 2)]);

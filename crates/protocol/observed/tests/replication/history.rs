@@ -770,7 +770,7 @@ fn history_is_in_its_authors_order_across_a_lost_disk() {
 }
 
 #[test]
-fn so_it_is_though_their_author_never_joins_them() {
+fn history_is_in_order_across_a_lost_disk_though_the_author_never_joins_its_branches() {
     assert_two_disks_are_in_order(vec![(1, 2)]);
 }
 
@@ -978,7 +978,7 @@ fn history_has_each_update_once_or_a_gap_for_it_whatever_happens() {
 
 /// Each add goes to a second counter too, which is the one that is deleted and asked about.
 #[test]
-fn so_it_has_through_deletions_and_new_keys() {
+fn history_has_each_update_once_or_a_gap_through_deletions_and_new_keys() {
     (0..200).for_each(|seed| drawn_history(seed, true));
 }
 

@@ -480,7 +480,7 @@ fn a_node_that_starts_behind_a_host_with_interests_calls_nothing_good_that_is_a_
 }
 
 #[test]
-fn nor_does_one_behind_two_such_hosts_of_which_the_further_is_slow() {
+fn a_node_that_starts_behind_two_hosts_with_interests_calls_nothing_good_that_is_a_period_old() {
     let (mut network, far, near, vessel) = (Network::ring(5, &[]), 2, 3, 4);
     let chain = vec![(0, 1), (1, far), (far, near), (near, vessel)];
     network.link(chain.clone());

@@ -34,7 +34,7 @@ fn an_author_lags_after_a_cut_until_what_it_wrote_meanwhile_has_come() {
 }
 
 #[test]
-fn so_it_does_after_a_pause_that_has_left_the_routes_as_they_were() {
+fn an_author_lags_after_a_pause_that_has_left_the_routes_as_they_were() {
     let mut network = Network::ring(5, &[1]);
     network.run(30.0);
     network.uptime += Duration::from_secs(600);

@@ -121,7 +121,7 @@ fn a_stream_is_proven_forked_while_its_author_goes_on_writing_to_both_sides() {
 }
 
 #[test]
-fn so_it_is_though_a_hundred_others_are_writing_too() {
+fn a_stream_is_proven_forked_though_a_hundred_other_authors_are_writing() {
     for seed in 0..8 {
         let network = Network::new(105, Crypto::simulated(Hash::ZERO), seed);
         let network = write_to_both_sides_of(network, 20, TURNS_LINKED);
@@ -131,7 +131,7 @@ fn so_it_is_though_a_hundred_others_are_writing_too() {
 
 /// No node is a neighbour of both sides, and the shorter branch is at one whose uplink is full.
 #[test]
-fn among_a_hundred_that_are_writing_it_is_proven_within_a_minute() {
+fn a_forked_stream_among_a_hundred_authors_is_proven_within_a_minute() {
     for seed in seeds(0..8) {
         let network = Network::new(105, Crypto::simulated(Hash::ZERO), seed);
         let network = write_to_both_sides_of(network, 20, 120);
@@ -140,7 +140,7 @@ fn among_a_hundred_that_are_writing_it_is_proven_within_a_minute() {
 }
 
 #[test]
-fn so_it_is_though_one_branch_is_thousands_of_batches_longer() {
+fn a_stream_is_proven_forked_though_one_branch_is_thousands_of_batches_longer() {
     let mut network = write_to_both_sides(1500);
     network.run(10.0);
     let proof = network.nodes.iter().find_map(|node| node.proofs.first()).expect("a proof");
@@ -408,7 +408,7 @@ fn sixteen_liars_do_not_open_an_empty_disks_reads_in_a_larger_fleet() {
 }
 
 #[test]
-fn nor_does_a_long_silence_of_neighbours_that_weigh_more_than_liars_can() {
+fn an_empty_disks_reads_stay_shut_while_neighbours_that_outweigh_liars_are_silent() {
     assert_an_empty_disk_waits((10, 3), 9, 120.0);
 }
 
@@ -720,7 +720,7 @@ fn whatever_version_vectors_a_liar_has_left_on_each_disk_all_end_with_the_same()
 
 #[test]
 #[should_panic(expected = "an author's room")] // Open: K42
-fn a_liar_takes_no_more_than_twice_an_authors_room() {
+fn known_bug_a_liar_can_take_more_than_twice_an_authors_room() {
     let mut network = Network::ring(2, &[]);
     let branch = |number: u64| {
         let text = |at| Update {
@@ -803,7 +803,7 @@ fn drawn_forks_of_any_lengths_are_proven_once_their_sides_meet() {
 
 #[test]
 #[should_panic(expected = "digests still differ after 120 s")] // Open: K60
-fn a_returning_node_has_all_of_a_flooders_keys_within_two_minutes() {
+fn known_bug_a_returning_node_lacks_some_of_a_flooders_keys_after_two_minutes() {
     let mut network = Network::ring(2, &[]);
     for lot in 0..40 {
         let text = |at| Update {

@@ -273,7 +273,7 @@ fn marks_of_one_value_by_every_member_leave_it_there_until_it_is_deleted() {
 }
 
 #[test]
-fn nor_does_one_on_a_disk_from_before_new_keys() {
+fn a_mark_on_a_disk_from_before_new_keys_undoes_no_later_change() {
     for (key, (before, after)) in
         KEYS.into_iter().flat_map(|key| [(1, 0), (0, 1), (1, 1)].map(|it| (key, it)))
     {
@@ -370,7 +370,7 @@ fn a_mark_keeps_the_unit_that_its_own_author_gave() {
 }
 
 #[test]
-fn but_not_one_that_was_deleted_meanwhile() {
+fn a_mark_does_not_keep_a_unit_that_was_deleted_meanwhile() {
     let mut network = marked_by_the_giver(|network| {
         network.write(0, &[delete("fleet/r"), set("fleet/r", 2)]);
     });
@@ -426,7 +426,7 @@ fn a_mark_that_finds_no_value_on_an_empty_disk_marks_the_one_that_comes_back() {
 }
 
 #[test]
-fn but_not_a_later_one_and_not_if_it_is_a_repeat() {
+fn an_early_mark_spares_a_later_value_and_marks_nothing_if_it_is_a_repeat() {
     for key in KEYS {
         let later = |it: &mut Network| {
             [mark(key), set(key, 6)].into_iter().for_each(|one| it.write(0, &[one]))
@@ -440,7 +440,7 @@ fn but_not_a_later_one_and_not_if_it_is_a_repeat() {
 }
 
 #[test]
-fn so_it_does_another_members_value_once_and_before_its_reads_open() {
+fn an_early_mark_marks_another_members_value_once_and_before_reads_open() {
     for restarts in [false, true] {
         let mut network = Network::ring(3, &[1]);
         network.write(1, &[set("fleet/r", 5)]);
@@ -501,7 +501,7 @@ fn an_early_mark_spares_a_dark_members_later_reading() {
 }
 
 #[test]
-fn and_one_that_had_seen_it_or_a_later_write_whatever_the_clock_said() {
+fn an_early_mark_spares_a_reading_that_had_seen_it_or_a_later_write_whatever_the_clock_said() {
     for (finds_a_value, later) in [(true, None), (false, Some(set("fleet/r", 3)))] {
         let mut network = apart_on_an_empty_disk();
         network.nodes[0].is_isolated = true;
@@ -554,7 +554,7 @@ fn an_early_mark_that_is_a_repeat_is_not_made_again() {
 }
 
 #[test]
-fn nor_does_it_stand_if_its_first_comes_only_afterwards() {
+fn an_early_mark_that_is_a_repeat_does_not_stand_if_its_first_copy_comes_afterwards() {
     assert_eq!(quality_after_an_early_repeat(true), None, "the repeat stands");
 }
 
@@ -601,7 +601,7 @@ fn a_removal_outlasts_any_number_of_marks() {
 }
 
 #[test]
-fn nor_is_it_lost_with_its_own_disk() {
+fn a_value_is_not_lost_with_its_disk_when_the_next_disk_marks_it() {
     let mut network = Network::ring(3, &[]);
     for (holder, update) in [(1, set("p001/r", 5)), (2, mark("p001/r"))] {
         network.link(vec![(0, holder)]);

@@ -172,11 +172,11 @@ fn every_pattern_ends_rightly_through_drawn_disks_and_keys() {
 }
 
 #[test]
-fn so_it_does_after_two_restores() {
+fn every_pattern_ends_rightly_after_two_restores() {
     assert_right_after(&draw(631));
 }
 
 #[test]
-fn and_after_one_from_three_keys_ago() {
+fn every_pattern_ends_rightly_after_a_restore_from_three_keys_ago() {
     assert_right_after("rotate W rotate rotate W heal restore W switch W heal");
 }

@@ -167,12 +167,12 @@ fn a_repeat_counts_once_after_any_number_of_other_adds_in_the_same_cut() {
 }
 
 #[test]
-fn so_it_does_though_the_history_that_has_it_is_gone() {
+fn a_repeat_counts_once_though_the_history_that_has_it_is_gone() {
     assert_a_repeat_counts_once_after(450, false);
 }
 
 #[test]
-fn and_with_a_ticket_though_its_receipt_would_be_gone_too() {
+fn a_repeat_with_a_ticket_counts_once_though_its_receipt_would_be_gone() {
     assert_a_repeat_counts_once_between([450, 256], (false, send_with_ticket));
 }
 
@@ -647,7 +647,7 @@ fn a_repeat_on_a_backup_from_before_a_new_key_undoes_nothing_that_the_key_wrote(
 }
 
 #[test]
-fn nor_does_it_if_the_old_keys_branch_has_yet_to_be_vouched_for() {
+fn a_repeat_on_an_old_backup_undoes_nothing_while_the_old_keys_branch_awaits_a_vouch() {
     assert_no_repeat_is_carried_over(false, false);
 }
 
@@ -882,7 +882,7 @@ fn drawn_batches_apply_once_whatever_repeats_a_new_disk_takes_among_them() {
 }
 
 #[test]
-fn so_do_drawn_marks() {
+fn drawn_marks_apply_once_whatever_repeats_a_new_disk_takes_among_them() {
     assert_drawn_batches_apply_once(0..500, true);
 }
 
@@ -924,7 +924,8 @@ fn no_read_shows_a_new_disks_batch_beside_what_it_removed_or_repeated() {
 }
 
 #[test]
-fn nor_does_any_while_its_author_fetches_a_large_lost_branch_over_a_thin_link() {
+fn no_read_shows_a_batch_beside_what_it_removed_while_its_author_fetches_a_lost_branch_over_a_thin_link()
+ {
     let mut network = Network::ring(3, &[1]);
     network.write(0, &[set("p001/brake", 0)]);
     let large = |it| Update {
@@ -1093,12 +1094,13 @@ fn a_removal_under_a_new_key_takes_what_the_old_key_had_removed_at_a_node_that_w
 }
 
 #[test]
-fn so_it_does_after_any_number_of_other_removals_from_that_set() {
+fn a_removal_under_a_new_key_takes_what_the_old_key_had_removed_after_any_number_of_other_removals()
+{
     assert_a_removal_shows_at_a_node_that_was_away(2000, true);
 }
 
 #[test]
-fn and_though_the_disk_that_made_the_first_removal_is_lost() {
+fn a_removal_under_a_new_key_takes_what_the_old_key_had_removed_though_the_first_disk_is_lost() {
     assert_a_removal_shows_at_a_node_that_was_away(2000, false);
 }
 

@@ -310,13 +310,13 @@ fn a_batch_applies_once_though_only_a_backup_had_it_when_it_was_repeated() {
 }
 
 #[test]
-fn so_it_does_though_a_repeated_deletion_follows_its_repeat() {
+fn a_batch_applies_once_though_a_repeated_deletion_follows_its_repeat() {
     let wrong = wrong_among(5222..5223, |it| it.backup_alone(false, false));
     assert_eq!(wrong, [0u64; 0], "a removed element is back");
 }
 
 #[test]
-fn so_it_does_though_the_disk_that_took_the_repeat_then_removes_and_deletes() {
+fn a_batch_applies_once_though_the_disk_that_took_the_repeat_then_removes_and_deletes() {
     assert_eq!(astray_among(0..60, |it| it.backup_alone(false, true)), [0u64; 0]);
 }
 
@@ -326,7 +326,7 @@ fn a_batch_stands_though_one_disk_took_out_its_repeat_and_another_its_first() {
 }
 
 #[test]
-fn so_it_does_though_the_repeat_replaced_a_write_of_the_disk_that_took_it() {
+fn a_batch_stands_though_its_repeat_replaced_a_write_of_the_disk_that_took_it() {
     let wrong = wrong_among(0..12, |it| it.backup_alone(true, false));
     assert_eq!(wrong, [0u64; 0], "a repeat has replaced a write");
 }
@@ -348,12 +348,12 @@ fn marks_in_cuts_change_no_value_and_no_word() {
 }
 
 #[test]
-fn nor_do_they_around_lost_disks() {
+fn marks_around_lost_disks_change_no_value_and_no_word() {
     assert_eq!(wrong_among(200..300, |it| it.marks(true)), [0u64; 0]);
 }
 
 #[test]
-fn nor_around_two_that_are_lost_before_any_join() {
+fn marks_around_two_disks_that_are_lost_before_any_join_change_no_value_and_no_word() {
     let wrong = wrong_among(372..373, |it| it.marks(true));
     assert_eq!(wrong, [0u64; 0], "a mark has changed a word");
 }

@@ -108,7 +108,7 @@ fn the_room_of_keys_that_another_member_has_deleted_can_be_used_at_once() {
 }
 
 #[test]
-fn until_those_deletions_have_come_a_node_shows_the_keys_and_says_that_it_is_full() {
+fn a_node_shows_deleted_keys_and_says_that_it_is_full_until_the_deletions_have_come() {
     let mut network = Network::ring(2, &[1]);
     let keys = Vec::from_iter((0..QUOTA.bytes / 4100).map(|key| format!("fleet/{key}")));
     let fill =

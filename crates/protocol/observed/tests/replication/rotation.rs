@@ -92,7 +92,7 @@ fn a_retired_key_neither_erases_nor_silences_its_successor() {
 }
 
 #[test]
-fn nor_does_it_with_branches_that_its_successor_can_join() {
+fn a_retired_key_does_not_erase_its_successor_with_branches_that_the_successor_can_join() {
     outlast_a_retired_keys_branches_of(2);
 }
 
@@ -227,7 +227,7 @@ fn a_thiefs_snapshot_can_be_the_very_bytes_of_a_saved_one_that_must_be_taken() {
 }
 
 #[test]
-fn so_both_are_said_to_have_come_late() {
+fn a_late_snapshot_of_a_retired_key_is_said_to_be_late_whether_it_is_honest_or_a_thiefs() {
     assert_eq!([true, false].map(|is_honest| brought_late(is_honest).2), [true, true]);
 }
 
@@ -557,13 +557,13 @@ fn a_batch_shows_whole_after_a_second_new_key() {
 }
 
 #[test]
-fn so_does_one_that_a_new_disk_took_before_it_had_the_first_keys_writes() {
+fn a_batch_that_a_new_disk_took_before_it_had_the_first_keys_writes_shows_whole() {
     assert_a_batch_shows_whole_after_a_second_new_key(true);
 }
 
 /// The batch has no room for another tombstone that may be needless.
 #[test]
-fn so_does_one_that_removes_thousands_of_elements() {
+fn a_batch_that_removes_thousands_of_elements_shows_whole_after_new_keys() {
     let mut network = Network::ring(3, &[1]);
     let links = network.links();
     network.write(0, &[insert("p001/alarms", "GAS")]);
@@ -693,7 +693,7 @@ fn a_thief_of_a_retired_key_has_no_batch_of_its_successors_taken_for_a_repeat() 
 
 /// The thief does just what the old key's lost disk might have done.
 #[test]
-fn nor_does_one_that_guesses_the_idempotency_key() {
+fn a_thief_that_guesses_an_idempotency_key_has_no_batch_of_its_successors_taken_for_a_repeat() {
     let [mut thief, mut network] = [1, 3].map(|members| Network::ring(members, &[]));
     network.link(vec![(0, 1), (1, 2), (2, 0)]);
     switch_key(&mut network);
@@ -770,7 +770,7 @@ fn saved_and_forged() -> (Network, Snapshot) {
 }
 
 #[test]
-fn it_stays_in_doubt_though_the_successor_was_down_or_loses_its_disk() {
+fn what_a_thief_replaced_stays_in_doubt_though_the_successor_was_down_or_loses_its_disk() {
     for disk in ["same", "old", "empty"] {
         let (mut network, forged) = saved_and_forged();
         let old = network.nodes[0].disk.clone();

@@ -623,7 +623,7 @@ fn a_unit_and_an_age_limit_are_as_last_said_through_new_keys_and_lost_disks() {
 }
 
 #[test]
-fn so_are_those_of_a_shared_key_through_backups_too() {
+fn a_shared_keys_unit_and_age_limit_are_as_last_said_through_backups() {
     let seeds = (0..900).chain([1437, 1500]);
     seeds.for_each(|seed| is_described_as_last_said("fleet/power", seed, true).unwrap());
 }
@@ -1178,13 +1178,13 @@ fn with_a_full_remover() -> (Network, Update) {
 
 #[test]
 #[should_panic(expected = "CellFull")] // Open: K43
-fn a_liars_alarm_can_be_removed_at_a_node_that_has_removed_20_000_of_them() {
+fn known_bug_a_liars_alarm_can_not_be_removed_at_a_node_that_has_removed_20_000_of_them() {
     let (mut network, removal) = with_a_full_remover();
     network.write(2, &[removal]);
 }
 
 #[test]
-fn it_can_be_removed_at_any_other_node() {
+fn a_liars_alarm_that_one_full_node_can_not_remove_can_be_removed_at_any_other() {
     let (mut network, removal) = with_a_full_remover();
     network.write(1, std::slice::from_ref(&removal));
     network.settle(|node| node != 0, 30);

@@ -217,7 +217,7 @@ fn a_lost_disk_leaves_a_gap_from_its_last_known_write_and_a_restart_leaves_none(
 }
 
 #[test]
-fn so_does_one_whose_successor_writes_nothing_and_one_that_nobody_heard() {
+fn a_lost_disk_leaves_a_gap_though_its_successor_writes_nothing_or_nobody_heard_it() {
     for was_heard in [true, false] {
         let mut network = Network::ring(3, &[1]);
         let links = network.links();

@@ -67,7 +67,7 @@ fn a_vessel_on_128_kbit_lacks_no_author_two_minutes_after_the_fleet_has_agreed()
 
 /// Each author's changes are then too long to push.
 #[test]
-fn it_lacks_none_after_three_minutes_among_a_few_authors_with_thousands_of_keys_each() {
+fn a_vessel_on_128_kbit_lacks_no_author_after_three_minutes_among_authors_with_thousands_of_keys() {
     for seed in seeds(0..1) {
         let mut network = fleet(seed, (43, 47), 128_000);
         load(&mut network, (43, 47), 240);

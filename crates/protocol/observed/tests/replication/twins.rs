@@ -72,7 +72,7 @@ fn twins_that_take_each_others_links_leave_both_values_in_doubt_until_one_stops(
 }
 
 #[test]
-fn so_do_twins_whose_folder_is_not_seen_to_be_a_copy() {
+fn twins_whose_folder_is_not_seen_to_be_a_copy_leave_both_values_in_doubt() {
     play_all(false);
 }
 
@@ -173,7 +173,7 @@ fn a_backup_that_writes_before_it_has_caught_up_is_shown_first_beside_an_origina
 }
 
 #[test]
-fn so_it_is_though_it_restarts_before_it_has_caught_up() {
+fn a_backups_early_write_is_shown_first_though_it_restarts_before_it_has_caught_up() {
     let mut network = backup_of_a_dark_original(0.0);
     network.link(vec![(0, VESSEL)]);
     network.write(0, &[set("p001/r", 90)]);

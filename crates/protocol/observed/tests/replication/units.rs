@@ -254,7 +254,7 @@ fn repeats_of_two_keys_batches_are_all_taken_out_of_one_cell() {
 }
 
 #[test]
-fn so_they_are_out_of_a_set_that_the_first_branch_has_joined() {
+fn repeats_of_two_keys_batches_are_taken_out_of_a_set_that_the_first_branch_has_joined() {
     let stories =
         ["tickets backup !insert=A rotate !insert=B remove=B", "!insert=A !insert=B switch"];
     assert_read_after("p001/s", stories, elements(&["A"]));
@@ -284,7 +284,7 @@ fn a_unit_that_is_given_on_a_backup_casts_doubt_on_that_of_a_key_between() {
 }
 
 #[test]
-fn so_it_does_after_bare_readings_under_two_more_keys() {
+fn a_unit_given_on_a_backup_casts_doubt_after_bare_readings_under_two_more_keys() {
     for key in ["p001/r", "fleet/r"] {
         let stories = ["unit=W backup rotate unit=kW", "unit=MW switch set=4 rotate set=5"];
         assert_shown_or_doubted(&mut after_a_story(key, stories, 0), key, (Some("MW"), Some(600)));
@@ -306,7 +306,7 @@ fn a_new_machines_readings_never_have_its_first_keys_unit() {
 }
 
 #[test]
-fn nor_does_their_history_which_says_that_they_gave_no_unit() {
+fn the_history_of_a_new_machines_readings_says_that_they_gave_no_unit() {
     let items = history::local(&after_a_new_machines_readings(), 0, &history::all_of("fleet/r"));
     let units = Vec::from_iter(items.iter().filter_map(|it| match it {
         Item::Update { action: Action::Measure(_, it), is_inherited, .. } => {
@@ -451,6 +451,6 @@ fn a_reading_has_the_words_last_given_through_drawn_restores_and_new_keys() {
 }
 
 #[test]
-fn so_it_has_after_a_restore_and_three_more_keys_in_one_cut() {
+fn a_reading_has_the_words_last_given_after_a_restore_and_three_more_keys_in_one_cut() {
     keeps_the_words_last_given(557, true).unwrap();
 }

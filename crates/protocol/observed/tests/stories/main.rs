@@ -17,12 +17,12 @@ fn every_read_is_what_clients_were_told_or_is_shown_to_be_in_doubt() {
 }
 
 #[test]
-fn so_it_is_in_as_many_other_stories() {
+fn every_read_is_right_or_in_doubt_in_a_second_set_of_drawn_stories() {
     assert_all_are_right(500..1000);
 }
 
 /// In each, a `fleet/` register would show a unit that its value does not keep.
 #[test]
-fn so_it_is_in_those_that_have_a_rare_turn() {
+fn every_read_is_right_or_in_doubt_in_stories_that_have_a_rare_turn() {
     assert_all_are_right([1928, 2435].into_iter());
 }

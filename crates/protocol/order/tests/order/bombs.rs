@@ -71,7 +71,7 @@ fn an_account_has_room_for_all_that_a_lone_forker_can_show_the_other_honest_memb
 /// Here c lies too, but never forks. Four members can't bear two liars, but room is the same in a
 /// fleet that can.
 #[test]
-fn nor_can_a_forker_with_an_accomplice() {
+fn a_forker_with_an_accomplice_can_not_fill_an_account() {
     let chains = String::from_iter((0..34).map(|number| chain(0, number)));
     let (drawing, mut a, mut b) = (draw(&format!("a0 b0\n{chains}")), empty_view(0), empty_view(0));
     let is_decoy = |name: &str| name.matches('\'').count() >= 32;
@@ -97,12 +97,12 @@ fn two_forkers_fill_an_account(stalls: usize) {
 
 #[test]
 #[should_panic(expected = "b refuses what a may build on")] // docs/known-issues.md
-fn nor_can_two_forkers() {
+fn known_bug_two_forkers_can_fill_an_account() {
     two_forkers_fill_an_account(0);
 }
 
 #[test]
-fn but_what_is_refused_is_taken_once_a_stall_has_widened_the_accounts() {
+fn events_that_two_forkers_crowded_out_are_taken_once_a_stall_has_widened_the_accounts() {
     two_forkers_fill_an_account(1);
 }
 
@@ -185,7 +185,7 @@ fn no_run_of_stalls_lets_a_forker_fill_memory() {
 }
 
 #[test]
-fn nor_can_its_accomplice_bring_in_more_than_the_bound_for_one_forker() {
+fn an_accomplice_can_not_bring_in_more_than_the_bound_for_one_forker() {
     assert_eq!(taken_for("c", widest_view("d")), 2 + 84 * 4 * 4);
 }
 

@@ -91,7 +91,7 @@ fn close_election() -> (Drawing, Vec<String>) {
 }
 
 #[test]
-fn it_signs_above_its_highest_quorum_and_cites_all_payload_blocks_but_a_forkers() {
+fn a_voter_signs_above_its_highest_quorum_and_cites_all_payload_blocks_but_a_forkers() {
     let drawing = draw(
         "calm 0 1
         x = bid b1 on A0
@@ -113,7 +113,7 @@ fn it_signs_above_its_highest_quorum_and_cites_all_payload_blocks_but_a_forkers(
 }
 
 #[test]
-fn it_cites_a_loners_payload_blocks_only_while_it_is_stuck() {
+fn a_voter_cites_a_loners_payload_blocks_only_while_it_is_stuck() {
     let drawing = draw(
         "calm 0 1
         x = bid b1 on A0
@@ -133,7 +133,7 @@ fn it_cites_a_loners_payload_blocks_only_while_it_is_stuck() {
 }
 
 #[test]
-fn it_prefers_a_hard_vote_to_rank_and_waits_a_little_for_one() {
+fn a_voter_prefers_a_hard_vote_to_rank_and_waits_a_little_for_one() {
     let (drawing, lists) = close_election();
     let cites = |missed| Member::new(member("d"), drawing.without(missed)).cites(&drawing);
     assert_eq!(cites(""), (PACE, &*lists[1]));
@@ -170,7 +170,7 @@ fn when_stuck_it_jumps_no_round_but_hurries_one_that_has_its_quorum() {
 }
 
 #[test]
-fn it_is_stuck_after_twenty_rounds_with_no_head_and_patience_doubles_up_to_a_cap() {
+fn a_voter_is_stuck_after_twenty_rounds_with_no_head_and_patience_doubles_up_to_a_cap() {
     let after = |rounds| Member::new(member("a"), draw(&format!("calm 0 {rounds}")).whole());
     let state = |member: Member| {
         let conduct = member.after(Duration::ZERO);

@@ -115,7 +115,7 @@ fn a_roll_call_shows_an_event_of_any_kind_that_the_disk_lacks() {
 /// Their aggregates look just like those of round blocks. If replaying them made a third of the
 /// fleet suspect, no nonce would be followed, and none of those members could call the roll.
 #[test]
-fn its_own_events_from_before_this_rule_do_not_make_a_member_suspect() {
+fn a_members_own_events_from_before_this_rule_do_not_make_it_suspect() {
     let mut clearance = Clearance::at_start(Fences::before(3), false);
     assert!(!clearance.note_own(Lane::RoundBlock, Height { epoch: 2, round: 900 }));
     assert!(clearance.clear_by_roll_call());

@@ -464,7 +464,7 @@ fn two_events_of_a_round_far_ahead_meet_though_each_was_shown_to_one_node() {
 }
 
 #[test]
-fn so_do_they_after_twenty_decoys() {
+fn two_events_of_a_round_far_ahead_meet_after_twenty_decoys() {
     show_each_half_to_one_node_after(20);
 }
 
@@ -516,13 +516,13 @@ fn hide_each_half_behind(decoys: u64) -> Outcome {
 }
 
 #[test]
-fn so_do_they_behind_three_hundred_decoys_each() -> Outcome {
+fn two_events_of_a_round_far_ahead_meet_behind_three_hundred_decoys_each() -> Outcome {
     hide_each_half_behind(300)
 }
 
 #[test]
 #[should_panic(expected = "the forker still has weight 1")] // docs/known-issues.md
-fn so_do_they_behind_more_decoys_than_a_node_takes_from_a_neighbour() {
+fn known_bug_a_fork_stays_unproven_behind_more_decoys_than_a_node_takes_from_a_neighbour() {
     hide_each_half_behind(2000).unwrap();
 }
 

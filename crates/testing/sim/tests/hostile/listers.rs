@@ -123,7 +123,7 @@ fn corrupting_the_three_who_are_due_to_list_round_after_round_costs_a_bounded_wa
 }
 
 #[test]
-fn nor_does_it_cost_more_if_they_cite_what_nobody_signed() {
+fn corrupt_listers_that_cite_what_nobody_signed_cost_a_bounded_wait() {
     corrupt_those_due(Character::FalseCitation).unwrap();
 }
 

@@ -194,7 +194,7 @@ fn a_needed_member_that_gets_no_event_unasked_keeps_decisions_going() -> Outcome
 }
 
 #[test]
-fn so_does_one_that_gets_nothing_but_whole_rounds() {
+fn a_needed_member_that_gets_nothing_but_whole_rounds_keeps_decisions_going() {
     a_needed_member_loses(|it| {
         matches!(it, Message::RoundBlocks(_) | Message::Parcel(_) | Message::Events(_))
     })

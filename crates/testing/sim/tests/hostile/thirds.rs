@@ -61,7 +61,7 @@ fn a_third_that_send_to_half_cost_only_seconds_on_a_short_processor() {
 
 #[test]
 #[should_panic(expected = "a lockout has waited")] // docs/known-issues.md
-fn so_do_a_third_that_mingle() {
+fn known_bug_a_third_that_mingle_hold_up_lockouts_on_a_short_processor() {
     assert_final_on_a_short_processor((40, 0.01), Character::Mingle, LYING);
 }
 

@@ -216,7 +216,7 @@ fn a_follower_whose_entries_come_late_does_not_turn_to_the_ledgers_pieces() -> O
 
 /// The pieces are far longer than the entries, and by then few neighbours still have them.
 #[test]
-fn nor_does_one_that_is_cut_off_while_they_come() -> Outcome {
+fn a_follower_that_is_cut_off_while_entries_come_does_not_turn_to_the_ledgers_pieces() -> Outcome {
     [6, 30].into_par_iter().try_for_each(|cut_s| {
         let (mut fleet, mut crews) = settled(10)?;
         for turbine in 0..400 {

@@ -275,7 +275,7 @@ fn two_thirds_of_the_platforms_behind_nat_hardly_slow_the_grid() -> Outcome {
 }
 
 #[test]
-fn nor_do_they_behind_symmetric_nat() {
+fn two_thirds_of_the_platforms_behind_symmetric_nat_hardly_slow_the_grid() {
     assert_hardly_slowed(Nat::Symmetric).unwrap();
 }
 

@@ -60,7 +60,8 @@ fn a_proposal_made_as_a_cut_begins_is_soon_known_across_the_island() -> Outcome 
 
 /// An author pushes its own when its proposal block fails. This one's author is on the mainland.
 #[test]
-fn so_is_one_that_only_an_event_brought_to_only_one_of_the_island() -> Outcome {
+fn a_proposal_that_an_event_brought_to_one_member_of_an_island_is_soon_known_across_it() -> Outcome
+{
     for round_block in 0..4 {
         let (mut fleet, mut crews) = settled(7)?;
         crews.work(&mut fleet, seconds(10) + seconds(round_block) / 4)?;

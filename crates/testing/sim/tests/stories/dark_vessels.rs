@@ -100,7 +100,7 @@ fn heartbeats_that_a_liar_doles_out_keep_no_dead_vessel_heard() -> Outcome {
 }
 
 #[test]
-fn nor_do_those_that_it_lets_fall_behind_little_by_little() {
+fn heartbeats_that_a_liar_lets_fall_behind_little_by_little_keep_no_dead_vessel_heard() {
     heartbeats_are_doled_out(Duration::from_millis(3300), seconds(130)).unwrap();
 }
 
@@ -167,12 +167,12 @@ fn all_its_heartbeats_come_late(its_clock_is_fast_by_ms: i64) -> Outcome {
 }
 
 #[test]
-fn nor_do_those_that_it_holds_back_from_the_very_first() -> Outcome {
+fn heartbeats_that_a_liar_holds_back_from_the_very_first_keep_no_dead_vessel_heard() -> Outcome {
     all_its_heartbeats_come_late(0)
 }
 
 #[test]
-fn nor_do_they_if_the_vessels_clock_is_fast() {
+fn heartbeats_that_a_liar_holds_back_keep_no_dead_vessel_with_a_fast_clock_heard() {
     all_its_heartbeats_come_late(12_000).unwrap();
 }
 

@@ -236,7 +236,7 @@ fn nodes_that_return_on_faded_links_behind_deep_queues_are_live_within_two_minut
 
 /// Three of the first eight seeds left a node or two behind.
 #[test]
-fn so_are_they_in_the_worst_of_eight_draws_of_that_weather() {
+fn nodes_that_return_on_faded_links_are_live_within_two_minutes_in_the_worst_of_eight_draws() {
     return_in(RAIN, 8).unwrap();
 }
 
@@ -284,7 +284,7 @@ fn a_dark_authors_long_backlog_does_not_overtake_itself_by_much() -> Outcome {
 /// Every author must send each proposal to every other member, on a vessel's uplink.
 #[test]
 #[should_panic(expected = "are still pending")] // Open: returns-18
-fn full_backlogs_at_most_members_of_a_fleet_of_narrow_uplinks_are_final_within_two_minutes() {
+fn known_bug_full_backlogs_on_narrow_uplinks_take_over_two_minutes_to_be_final() {
     let mut fleet =
         settled(7, Profile { platform: Profile::GEO.vessel, ..Profile::GEO }, 1).unwrap();
     for host in 0..5 {
@@ -466,7 +466,7 @@ fn burst_beside_a_thin_link() -> (Fleet, usize) {
 
 #[test]
 #[should_panic(expected = "five minutes after the last write")] // Open: returns-23
-fn a_thin_links_observed_state_agrees_within_five_minutes_of_the_last_write() {
+fn known_bug_a_thin_links_observed_state_still_differs_five_minutes_after_the_last_write() {
     let (mut fleet, vessel) = burst_beside_a_thin_link();
     fleet.run(seconds(300)).unwrap();
     let [all, held] = [0, vessel].map(|host| fleet.hosts[host].replica().unwrap().view().cells());

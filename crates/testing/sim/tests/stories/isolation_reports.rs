@@ -262,7 +262,7 @@ fn no_turbine_is_safe_to_board_after_a_retraction_that_no_later_report_has_named
 }
 
 #[test]
-fn nor_is_one_while_its_platforms_key_is_replaced_too() {
+fn no_turbine_is_safe_after_an_unanswered_retraction_while_its_platforms_key_is_replaced() {
     (12..24).into_par_iter().for_each(|seed| {
         drawn_day(seed, true).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     });

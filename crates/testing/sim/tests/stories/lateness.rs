@@ -93,7 +93,7 @@ fn a_slow_clock_does_not_put_the_time_of_alarms_back_in_a_cut() -> Outcome {
 }
 
 #[test]
-fn nor_does_a_restart_in_that_cut() -> Outcome {
+fn a_restart_in_a_cut_does_not_put_the_time_of_alarms_back() -> Outcome {
     // One that is slow all along, one that a restart sets back, and a fast one that it puts right.
     for (skew_before, down, skew_after) in [(-3600, 300, -3600), (0, 0, -86_400), (3600, 300, 0)] {
         let (mut fleet, _) = at_work(1)?;
@@ -181,7 +181,7 @@ fn a_fresh_lock_off_is_granted_after_its_process_was_long_down_in_a_cut() -> Out
 
 #[test]
 #[should_panic(expected = "it had expired before it was made")] // Open: verdict-5
-fn a_fresh_lock_off_is_granted_after_a_long_time_down_in_a_cut() {
+fn known_bug_a_fresh_lock_off_expires_after_a_long_time_down_in_a_cut() {
     let without_power = |fleet: &mut Fleet| {
         fleet.hosts[HERE].lose_power();
         down_for_ten_minutes(fleet);
@@ -333,7 +333,8 @@ fn no_live_node_puts_its_clock_back_though_rounds_are_slow_after_a_stall() -> Ou
 
 /// Such a node has only the time from before the stall to count on from.
 #[test]
-fn nor_are_its_alarms_late_by_the_stall_if_it_was_restarted_in_it_whatever_its_clock() -> Outcome {
+fn alarms_are_not_late_by_a_stall_at_a_node_that_was_restarted_in_it_whatever_its_clock() -> Outcome
+{
     fn restarted<const SKEW_S: i64>(fleet: &mut Fleet) {
         fleet.hosts[0].clock_skew_ms = SKEW_S * 1000;
         restart(fleet, 0);
@@ -384,7 +385,7 @@ fn a_release_that_is_asked_for_just_after_a_stall_is_granted() {
 }
 
 #[test]
-fn so_is_one_at_a_node_that_was_restarted_in_the_stall() {
+fn a_release_just_after_a_stall_is_granted_at_a_node_that_was_restarted_in_the_stall() {
     assert_releases_are_granted_after(|fleet| restart(fleet, 0));
 }
 

@@ -33,7 +33,7 @@ fn a_follower_keeps_its_minute_and_fetches_no_ledger_beside_misleaders() -> Outc
 /// It trails by 20 to 50 rounds, so its proofs come nearly as old as they may get.
 #[test]
 #[should_panic(expected = "the follower is not live")] // Open: halts-12
-fn a_follower_stays_live_beside_misleaders() {
+fn known_bug_a_follower_does_not_stay_live_beside_misleaders() {
     let stays_live = |live: &[bool]| {
         assert!(live[2..].iter().all(|&it| it), "the follower is not live: {live:?}");
     };

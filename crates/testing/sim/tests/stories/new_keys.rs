@@ -65,7 +65,7 @@ fn the_hub_of_a_star_gets_a_new_key_though_all_restart_as_the_epoch_ends() -> Ou
 /// The two are cut off between the head that replaces the key and its certificate.
 #[test]
 #[should_panic(expected = "the stolen key is still linked")] // Open: halts-7
-fn a_stolen_key_loses_its_links_though_its_replacement_is_never_certified() {
+fn known_bug_a_stolen_key_keeps_its_links_if_its_replacement_is_never_certified() {
     let (fleet, stewards) = (&mut afloat(7, 0, 1).unwrap(), &mut Stewards::default());
     let act = stewards.rotation_after_theft(6, SecretKey::from_seed([7; 32]));
     assert!(stewards.propose(fleet, 0, act));

@@ -323,7 +323,7 @@ fn a_follower_hangs_up_on_a_neighbour_that_goes_on_pushing() -> Outcome {
 /// It loses nearly a second in each, so it is a minute behind long before the end.
 #[test]
 #[should_panic(expected = "the follower is over a minute behind")] // Open: a23
-fn a_follower_keeps_its_minute_though_five_of_sixteen_fill_their_events() {
+fn known_bug_a_follower_falls_over_a_minute_behind_when_five_of_sixteen_fill_their_events() {
     let layout = Layout { watches_signatures: false, ..Layout::new(16, Profile::GEO) };
     let (mut fleet, mut crews) = (Fleet::found(layout, 1), Crews::new(200, 40, 1));
     fleet.hosts[15].set_capacity(Capacity { up_bits_s: 32_000, down_bits_s: 64_000 });

@@ -109,12 +109,12 @@ fn a_fleet_that_loses_power_as_it_saves_a_roster_comes_back_though_a_member_once
 }
 
 #[test]
-fn control_it_comes_back_with_every_disk_if_all_were_heard() -> Outcome {
+fn control_a_fleet_that_loses_power_comes_back_with_every_disk_if_all_were_heard() -> Outcome {
     comes_back(twice_without_power(settled()?, Duration::ZERO)?)
 }
 
 #[test]
-fn control_it_comes_back_from_both_if_the_power_fails_ten_seconds_later() -> Outcome {
+fn control_a_fleet_comes_back_from_both_faults_if_the_power_fails_ten_seconds_later() -> Outcome {
     comes_back_without_one_disk(twice_without_power(settled()?, seconds(10))?)?;
     comes_back(twice_without_power(with_a_member_that_went_unheard()?, seconds(10))?)
 }

@@ -174,7 +174,7 @@ fn a_refounding_that_goes_round_a_final_roster_is_refused() {
 /// once, and a thief signs the very same with two of their keys.
 #[test]
 #[should_panic(expected = "the forgery passes")] // A limit: docs/limits.md
-fn a_third_of_the_present_keys_can_not_forge_a_later_checkpoint() {
+fn known_bug_a_third_of_the_present_keys_can_forge_a_later_checkpoint() {
     let mut fleet = Fleet::started(Layout::new(4, Profile::GEO), 1);
     fleet.settle(PROMISED).unwrap();
     let lockout = Request::by("eve", Decision::Lockout { turbine: "T1".into() });
@@ -191,7 +191,7 @@ fn a_third_of_the_present_keys_can_not_forge_a_later_checkpoint() {
 /// The survivor's archive lacks the entries after the draft, and an attester's key has been replaced since.
 #[test]
 #[should_panic(expected = "a sound refounding is refused")] // Open: tools-3
-fn a_survivor_with_a_gap_takes_a_sound_refounding_from_before_a_new_key() {
+fn known_bug_a_survivor_with_a_gap_refuses_a_sound_refounding_from_before_a_new_key() {
     let mut it = stolen_key_replaced();
     it.fleet.run(PROMISED / 2).unwrap();
     let as_it_was_certified = it.forged(it.draft.ledger.clone());

@@ -63,7 +63,8 @@ fn a_lost_machines_last_update_spreads_while_its_replacement_writes() -> Result<
 }
 
 #[test]
-fn control_it_spreads_if_the_replacement_writes_nothing() -> Result<(), Violation> {
+fn control_a_lost_machines_last_update_spreads_if_the_replacement_writes_nothing()
+-> Result<(), Violation> {
     assert_eq!(holders_of_the_last_update(None)?, Vec::from_iter(0..MEMBERS));
     Ok(())
 }

@@ -94,6 +94,6 @@ fn seven_members_that_are_all_on_64_kbit_stay_live() -> Outcome {
 
 #[test]
 #[should_panic(expected = "is not live")] // Open: halts-8
-fn so_do_they_under_two_decisions_a_second() {
+fn known_bug_seven_members_on_64_kbit_do_not_stay_live_under_two_decisions_a_second() {
     all_on_64_kbit(120).unwrap();
 }

@@ -119,7 +119,7 @@ fn members_far_from_a_quick_quorum_keep_up_with_it() {
 /// Five arms of seven. A round takes over 3 s, and nearly every nonce has to be flooded.
 #[test]
 #[should_panic(expected = "does not stay live")] // Open: halts-4
-fn far_members_of_a_large_tree_stay_live() {
+fn known_bug_far_members_of_a_large_tree_do_not_stay_live() {
     let links = (1..36).map(|host: usize| (host.saturating_sub(5), host)).collect();
     let layout = Layout { watches_signatures: false, ..layout(&[1; 36], 0, Profile::GEO) };
     play(layout, &[6, 7, 8], vec![vec![Blow::KeepOnly(links)]]);
@@ -150,7 +150,7 @@ fn all_that_goes_off_the_grid_takes_about_a_quarter_of_an_uplink_at_most() -> Ou
 /// come.
 #[test]
 #[should_panic(expected = "is not live")] // Open: halts-11
-fn a_large_tree_of_light_peers_is_live_within_two_minutes_of_a_cold_start() {
+fn known_bug_a_large_tree_of_light_peers_is_not_live_within_two_minutes_of_a_cold_start() {
     let mut fleet = Fleet::found(layout(&[1; 36], 0, Profile::GEO), 1);
     for host in &mut fleet.hosts {
         let (me, parent) = (host.index, |it: usize| it.saturating_sub(5));
@@ -203,7 +203,7 @@ fn a_vessel_finds_the_one_platform_in_its_reach_though_that_has_no_weight() -> O
 
 /// The platform can't call the vessel, which has its quorum and lacks nothing.
 #[test]
-fn so_does_a_vessel_that_is_live_without_it() -> Outcome {
+fn a_vessel_that_is_already_live_finds_a_weightless_platform_that_only_it_can_reach() -> Outcome {
     let (weights, vessel) = ([[0].as_slice(), &[1; 26]].concat(), 26);
     let mut fleet = Fleet::found(layout(&weights, 1, Profile::GEO), 1);
     fleet.hosts[vessel].paths.is_metered = true;

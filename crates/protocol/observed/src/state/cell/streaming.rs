@@ -96,7 +96,7 @@ mod tests {
 
     /// An author may sign any bytes as a cell, so some are damaged.
     #[test]
-    fn it_gives_the_bytes_that_unpacking_the_whole_would() {
+    fn streaming_a_cell_gives_the_bytes_that_unpacking_the_whole_would() {
         let (rng, mut streamed) = (&mut ChaCha8Rng::seed_from_u64(0), 0);
         let places = [1, 2].map(|it| Place { start: IncarnationId(it), sequence: 9 });
         let vector = &VersionVector::of(places.into()).unwrap();

@@ -88,7 +88,7 @@ mod tests {
     }
 
     #[test]
-    fn it_keeps_the_host_that_has_it_heard_until_a_new_relay_comes() {
+    fn an_unheard_node_keeps_the_host_that_has_it_heard_until_a_new_relay_comes() {
         let story = [(0, true, &[9][..]), (21, true, &[9]), (600, false, &[9]), (601, false, &[8])];
         assert_eq!(hosts(story), [None, Some(1), Some(1), None]);
     }
