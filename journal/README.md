@@ -155,6 +155,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [A shared register lends its rate](design/a-busy-register-lends-its-rate.md)
 - [A crowd outranks by date](design/a-crowd-outranks-by-date.md)
 - [What release 0.3.0 would misread](design/what-0.3.0-would-misread.md)
+- [The upgrade to 0.4.0](design/the-upgrade-to-0.4.0.md)
 - [Take only what you need](design/take-only-what-you-need.md)
 - [History has an index by author, and is skimmed for the key](design/an-index-by-author.md)
 - [Bulletins in fewer bytes](design/bulletins-in-fewer-bytes.md)

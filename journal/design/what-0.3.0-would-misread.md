@@ -36,5 +36,6 @@ We compared the two releases' sources for telemetry and heartbeats. None of thes
 | Floors, in place of tallies that have no room | It shows nothing for them. Its own writers dropped those tallies with no trace, at the same sizes or sooner, as its known issues say. |
 | The remark `Unheard`, and the facts `#names` and of recovery | It folds the remark to nothing, and passes over hidden keys that it does not know. |
 | Notes of adds that may be repeats | They have the form of its own, so it shows the doubt. |
+| A setback for a clock that is only behind the fleet's time | It may list no gap for it. Its own writers signed nothing there, as its known issues say. |
 | A platform lists no lockout that has had no report | A turbine that needed none turns `unknown`. |
 | A second line for a plant, and objections by other members | It passes over them, and may not relay a heartbeat that is too long, which makes a turbine `unknown`. |

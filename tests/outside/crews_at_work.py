@@ -179,9 +179,9 @@ class Crews:
         grant(kind="dispatch", lockout=lockout, crew=story_crew(next(self.trial.stories)))
 
     def give_first_word(self):
-        turbine = self.sound
-        self.lock_out_again(turbine)
-        self.expect_safe(turbine, "on its plant's word under rules 8")
+        for turbine in self.sound, self.wired:
+            self.lock_out_again(turbine)
+            self.expect_safe(turbine, "on its plant's word under rules 8")
 
     def end(self):
         time.sleep(max(0, max(self.barred_since.values()) - self.trial.record.now()) + READ_FOR_S)

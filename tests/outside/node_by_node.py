@@ -57,8 +57,11 @@ def upgrade(trial, chosen):
         crews.expect_none_safe(office)
         bring_in_rules_8(trial, office, late, chosen.kills)
         crews.note_the_move()
-        for turbine in crews.sound, crews.wired:
-            crews.expect_safe(turbine, "once its plant has answered the move to rules 8")
+        crews.expect_safe(crews.sound, "once its plant has answered the move to rules 8")
+        time.sleep(READ_FOR_S)
+        probe("moved up", "a steady OPC UA true answers the move", is_safe(office, crews.wired), False)
+        give_word(trial, crews.wired)
+        crews.expect_safe(crews.wired, "once its operator has answered the move to rules 8")
     trial.say(f"{vessel.name} comes back on the old release")
     reason = until(lambda: vessel.get("/v1/status").get("must_upgrade"), AGREED_WITHIN_S)
     probe("new rules", f"{vessel.name}, left behind, says why: {reason}", bool(reason), True)
