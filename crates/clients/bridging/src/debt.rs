@@ -1,11 +1,11 @@
-//! The isolation reports of `false` that a bridge has heard of one turbine, and is not yet rid of.
+//! The `false` reports that a bridge has heard of one turbine, and is not yet rid of.
 //!
 //! One retraction that is asked for after them pays for them all. A running plant repeats its `false` for
 //! ever, so a *repeat* is instead dropped once an order that was proved current after it shows the bar: to
 //! order it then would have changed nothing. It falls due if the bar is gone, or if no proof comes.
 //!
 //! But a proving may be on its way, from a node that is cut off. So once the plant falls silent, its last
-//! repeat is ordered after all. No proving from before that isolation report names this retraction.
+//! repeat is ordered after all. No proving from before that repeat names this retraction.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! The square that puts every member within two hops of every other, by two separate paths.
 //!
 //! Platforms fill the cells of a square, and are the *relays* of their row and their column. Those
-//! left over, and all vessels, are light peers in a cell: they belong to its two *lines*, and relay
+//! left over, and all vessels, share a cell with a relay: they belong to its two *lines*, and relay
 //! for nobody. Any row crosses any column, so a member linked to the relays of its own two lines is
 //! linked to a relay of every line.
 
@@ -40,8 +40,8 @@ impl Grid {
         let relays: Vec<_> =
             inside.into_iter().filter_map(|(_, it)| it.or_else(|| spare.next())).collect();
 
-        let light_peer_cell = |id: usize| id % side * side + (id + id / side) % side;
-        let mut cells: Vec<_> = (0..roster.members.len()).map(light_peer_cell).collect();
+        let shared_cell = |id: usize| id % side * side + (id + id / side) % side;
+        let mut cells: Vec<_> = (0..roster.members.len()).map(shared_cell).collect();
         relays.iter().enumerate().for_each(|(cell, relay)| cells[relay.index()] = cell);
         let mut grid = Grid { side, relays, cells, members: vec![MemberSet::new(); 2 * side] };
         for (member, _) in roster.all_active() {
@@ -86,8 +86,8 @@ impl Grid {
         Some(self.relays[self.cell_along(line, step)])
     }
 
-    /// Those that a member links to: the relays of its lines, and their light peers if it is one
-    /// itself.
+    /// Those that a member links to: the relays of its lines, and their other members if it is a
+    /// relay itself.
     pub fn partners(&self, member: MemberId) -> MemberSet {
         let in_line = self.lines_of(member).flat_map(|line| self.members(line).iter());
         let is_relay = self.is_relay(member);

@@ -16,14 +16,14 @@ pub(crate) struct OwnEvent {
 
 pub(crate) fn own_events(node: &Node, message: &[u8]) -> Vec<OwnEvent> {
     let round_blocks = |aggregate: &Aggregate| {
-        let round_block = |hash| OwnEvent { kind: "beats", height: aggregate.height, hash };
+        let round_block = |hash| OwnEvent { kind: "round blocks", height: aggregate.height, hash };
         Vec::from_iter(aggregate.contents_of(node.me()).map(round_block))
     };
     let solo = |Claim { purpose, author, place: (epoch, round), content }| {
         let kind = match purpose {
             Purpose::List => "lists",
-            Purpose::ProposalBlock => "bids",
-            _ => "candidacies",
+            Purpose::ProposalBlock => "proposal blocks",
+            _ => "candidate blocks",
         };
         (author == node.me()).then_some(OwnEvent {
             kind,
@@ -36,7 +36,7 @@ pub(crate) fn own_events(node: &Node, message: &[u8]) -> Vec<OwnEvent> {
             // A round block that cites a forker may not be readable, but two round blocks have two
             // signatures.
             let signature = pushed.is_only_by(node.me()).then(|| OwnEvent {
-                kind: "signatures on beats",
+                kind: "signatures on round blocks",
                 height: pushed.height,
                 hash: Hash::of_bytes(&pushed.signature.0),
             });

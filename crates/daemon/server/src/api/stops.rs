@@ -65,7 +65,7 @@ pub(super) fn obstacle(node: &Node, now: Now) -> impl Fn(&Lockout) -> Option<Obs
     }
 }
 
-/// Whether it is only an isolation report or a sign that another part has yet to get.
+/// Whether it is only an isolation report or a heartbeat that another part has yet to get.
 pub(super) fn may_pass(node: &Node, now: Now, lockout: &Lockout, obstacle: &Obstacle) -> bool {
     let mut parts = node.ledger().other_parts(lockout);
     let awaited =

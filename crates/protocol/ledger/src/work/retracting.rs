@@ -1,7 +1,7 @@
 //! Which turbines a NOT isolated bars, and whose bar that is.
 //!
 //! **The order grants every NOT isolated that names a turbine, whichever member brings it.** An
-//! honest report from a node that was behind has the same bytes as a liar's, and to refuse the
+//! honest retraction from a node that was behind has the same bytes as a liar's, and to refuse the
 //! honest one can kill. So a captured node can bar every turbine, as anyone can press an emergency
 //! stop. That frees nothing, and [`Supplement`](super::supplement::Supplement) keeps count so that
 //! every node can name the member.

@@ -17,9 +17,9 @@ use super::interim::Interim;
 use super::tally::{Findings, Heard, Tally};
 use crate::Attestation;
 
-/// The first head in each block of this many rounds is a checkpoint. A returning node fetches the
+/// The first head in each span of this many rounds is a checkpoint. A returning node fetches the
 /// DAG from the last certified one, so this bounds its wait; each costs a few pairings.
-const BLOCK_ROUNDS: Round = 12;
+const CHECKPOINT_ROUNDS: Round = 12;
 /// Uncertified checkpoints that are kept, besides those that close an epoch.
 const OPEN_MAX: usize = 3;
 /// As far back as the signatures of events are kept in memory.
@@ -61,7 +61,7 @@ pub(crate) enum Match {
 }
 
 pub(crate) fn starts_block(previous_head: Round, head: Round) -> bool {
-    head / BLOCK_ROUNDS > previous_head / BLOCK_ROUNDS
+    head / CHECKPOINT_ROUNDS > previous_head / CHECKPOINT_ROUNDS
 }
 
 impl Checkpoints {
@@ -270,16 +270,16 @@ mod tests {
         let ledger = Ledger::found(&trial::genesis(&[1; 4]));
         let (crypto, mut checkpoints) = (Crypto::new(ledger.fleet()), Checkpoints::default());
         let at = |round| Height { epoch: 0, round };
-        checkpoints.open(&crypto, at(BLOCK_ROUNDS), &ledger, ledger.roster().clone());
-        checkpoints.open_interim(&crypto, at(BLOCK_ROUNDS + 3), &ledger);
-        for (round, was_opened) in [(BLOCK_ROUNDS + 3, true), (BLOCK_ROUNDS + 4, false)] {
+        checkpoints.open(&crypto, at(CHECKPOINT_ROUNDS), &ledger, ledger.roster().clone());
+        checkpoints.open_interim(&crypto, at(CHECKPOINT_ROUNDS + 3), &ledger);
+        for (round, was_opened) in [(CHECKPOINT_ROUNDS + 3, true), (CHECKPOINT_ROUNDS + 4, false)] {
             let interim = Checkpoint::interim(&ledger, at(round));
             let attesters = (0..2).map(|id| (MemberId(id), trial::member_key(id.into())));
             let certificate = Certificate::by(&crypto, interim, attesters);
             assert!(matches!(checkpoints.compare(&certificate), Match::Unknown));
             assert_eq!(checkpoints.interim.take(&certificate), was_opened);
             assert!(!interim.lists(&ledger.listing().hashes) && !interim.matches(&ledger));
-            assert_eq!(checkpoints.to_attest(), Some(at(BLOCK_ROUNDS)));
+            assert_eq!(checkpoints.to_attest(), Some(at(CHECKPOINT_ROUNDS)));
         }
     }
 
@@ -287,7 +287,7 @@ mod tests {
     fn aggregates_count_if_they_come_early_and_convict_if_they_come_late() {
         let ledger = Ledger::found(&trial::genesis(&[1; 4]));
         let (crypto, mut checkpoints) = (Crypto::new(ledger.fleet()), Checkpoints::default());
-        let height = Height { epoch: 0, round: BLOCK_ROUNDS };
+        let height = Height { epoch: 0, round: CHECKPOINT_ROUNDS };
         let (ours, mut other) = (ledger.checkpoint(height), ledger.checkpoint(height));
         other.position += 1;
         let attest = |it: Checkpoint, id: u16| {
@@ -300,10 +300,10 @@ mod tests {
         let certificate = checkpoints.certify(&crypto).unwrap().certificate;
         assert_eq!(certificate.verify(&crypto, ledger.roster()), Ok(()));
 
-        for blocks in 1..=CLOSED_MAX as Round {
-            let height = Height { round: blocks * BLOCK_ROUNDS, ..height };
+        for spans in 1..=CLOSED_MAX as Round {
+            let height = Height { round: spans * CHECKPOINT_ROUNDS, ..height };
             checkpoints.forget_through(height);
-            let next = Height { round: height.round + BLOCK_ROUNDS, ..height };
+            let next = Height { round: height.round + CHECKPOINT_ROUNDS, ..height };
             checkpoints.open(&crypto, next, &ledger, ledger.roster().clone());
         }
         checkpoints.hear(&crypto, MemberId(1), (&*attest(other, 1)).into(), height);

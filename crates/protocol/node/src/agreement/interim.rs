@@ -1,4 +1,4 @@
-//! Interim checkpoints, which give a permit its certificate before the next block of rounds begins.
+//! Interim checkpoints, which give a permit its certificate before the next full checkpoint.
 //!
 //! A head is an interim checkpoint if an entry since the last checkpoint left a turbine fit to board. If nobody
 //! has a lock there yet, that checkpoint must also be some rounds old. The order alone decides this, so all members attest at the same heads.
@@ -49,7 +49,7 @@ impl Interim {
         (self.opened, self.owed_after) = (checkpoint, None);
     }
 
-    /// The last interim certificate, unless a later checkpoint of a block is certified.
+    /// The last interim certificate, unless a later full checkpoint is certified.
     pub fn latest(&self) -> Option<&Certificate> {
         self.latest.as_ref()
     }

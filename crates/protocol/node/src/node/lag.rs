@@ -23,7 +23,7 @@ const BEHIND_ROUNDS: u64 = 2;
 const GAINING: Duration = Duration::from_secs(4);
 /// Time for a returning node's partners to relay again, and for its feeds to bring a whole round.
 const SETTLING_ROUNDS: Round = 4;
-/// A block less than neighbours keep, since their floors rise while a request travels.
+/// A checkpoint less than neighbours keep, since their floors rise while a request travels.
 const PURSUIT_ROUNDS: Round = SERVED_ROUNDS - 12;
 /// Entries take a third of the bytes of their rounds, so a lean link that is outrun jumps again sooner.
 const LEAN_PURSUIT_ROUNDS: Round = 24;

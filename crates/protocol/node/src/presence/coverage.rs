@@ -87,7 +87,7 @@ impl Link {
 
     fn follow(self, now: Duration, hearing: Hearing) -> Link {
         match (self, hearing.connection) {
-            // A bridge's first report after a restart of the node names no connection, though it has kept one.
+            // A bridge's first status report after a restart of the node names no connection, though it has kept one.
             (_, None) => self,
             (Link::Awaited(until), _) if now < until => Link::to(hearing),
             (Link::Quiet(linked), Some(connection)) if linked == connection => Link::to(hearing),
@@ -145,7 +145,7 @@ impl Coverage {
         self.ended = self.ended.filter(|_| !matches!(why, Ended::Lost(_))).max(Some(why));
     }
 
-    /// Takes one line of a report. Says whether its listener is new here.
+    /// Takes one line of a bridge's status report. Says whether its listener is new here.
     pub fn follow(&mut self, now: Duration, listener: &Listener, reports: &impl Reports) -> bool {
         let is_new = !self.listeners.contains_key(listener);
         if is_new {

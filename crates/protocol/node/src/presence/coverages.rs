@@ -28,7 +28,7 @@ use super::coverage::{Coverage, Ended};
 use super::duties::rows_of;
 use super::message::Doubt;
 
-/// A report gives ages in whole seconds.
+/// A bridge's status report gives ages in whole seconds.
 const ROUNDING: Duration = Duration::from_secs(1);
 /// Coverage records and their links. Past so many, those of names that nothing rests on are given
 /// up.

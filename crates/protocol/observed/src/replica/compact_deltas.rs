@@ -6,7 +6,7 @@
 //! has missed one knows, and subscribes again. That empties the context.
 //!
 //! ```text
-//! compact delta    = author, its base's batches since its last compact delta, its own since that, edits, count, tombstone...
+//! delta     = author, its base's batches since its last compact delta, its own since that, edits, count, tombstone...
 //! tombstone = author * 8 + flags, [stream], [batches since, nonce], [what it takes]
 //! ```
 

@@ -284,7 +284,7 @@ impl Run {
         };
         let (held, it) = (BTreeSet::from_iter(replica.view().roots()), replica.progress());
         println!(
-            "{:>4} s: behind on {} authors, fetching {}, {} on a period. {} kB came: {} runs, {} patches, {} by pages, {} bulletins",
+            "{:>4} s: behind on {} authors, fetching {}, {} on a period. {} kB came: {} runs, {} patches, {} by pages, {} urgent deltas",
             (self.fleet.now() - since).as_secs(),
             first.view().roots().filter(|it| !held.contains(it)).count(),
             it.authors_behind,

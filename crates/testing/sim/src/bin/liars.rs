@@ -258,7 +258,7 @@ fn describe(view: &View<Payload>, round: Round) -> String {
     let (round_blocks, lists, first) =
         (view.authors(round).len(), named.len(), &named[..named.len().min(6)]);
     format!(
-        "round {round}: {round_blocks} beats of {} bodies, {lists} lists of {first:?},{}",
+        "round {round}: {round_blocks} round blocks of {} bodies, {lists} lists of {first:?},{}",
         view.round_blocks(round).count(),
         String::from_iter(elections)
     )

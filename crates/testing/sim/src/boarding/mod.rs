@@ -2,7 +2,7 @@
 //!
 //! A [`Story`] is played on production nodes and on the logic of the production bridges. The
 //! `truth` keeps what each plant and person said, who could have heard it, and what became of each
-//! request. The `judge` sees only that and the answer: no coverage record, sign, bar or ledger.
+//! request. The `judge` sees only that and the answer: no coverage record, heartbeat or ledger.
 //! Last, all is mended, and every node must say safe after one isolation report, so that a fleet
 //! which never does fails too. A fleet with no register must never say safe.
 

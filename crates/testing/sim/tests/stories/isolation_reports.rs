@@ -521,7 +521,7 @@ fn a_held_retraction_stands_for_no_other_tokens() -> Outcome {
     Ok(())
 }
 
-/// The others still hold the sign that the platform gave before the cut.
+/// The others still hold the heartbeat that the platform gave before the cut.
 #[test]
 fn a_retraction_is_everywhere_by_the_time_that_its_restarted_platform_is_live() -> Outcome {
     for seed in 0..12 {

@@ -1,4 +1,4 @@
-//! A permit's certificate comes at an interim checkpoint, and does not wait for the next block of rounds.
+//! A permit's certificate comes at an interim checkpoint, and does not wait for the next full checkpoint.
 
 use std::collections::BTreeSet;
 

@@ -1,13 +1,13 @@
 //! Saying again, under rules 8, each NOT isolated that older rules refused within the last shift.
 //!
-//! Release 0.3.0 raised the alarm `unheeded` for those isolation reports, and a ledger of older
+//! Release 0.3.0 raised the alarm `unheeded` for those retractions, and a ledger of older
 //! rules keeps none of them. Rules 8 grant them, so each becomes a real bar. One that names no
 //! turbine is refused again, and the ledger then raises the alarm.
 //!
-//! The turbine's platform repeats the report, and stands by no isolation report until it has
-//! searched the order. So no plant can get in first. A person's report is also repeated by the node
-//! that took it, since the platform may be dark. Nothing is saved: the next start searches again,
-//! and finds the report made good.
+//! The turbine's platform repeats the retraction, and stands by no "isolated" report until it has
+//! searched the order. So no plant can get in first. A person's retraction is also repeated by the
+//! node that took it, since the platform may be dark. Nothing is saved: the next start searches
+//! again, and finds the retraction made good.
 
 use tidewatch_fleet::{Now, Rules};
 use tidewatch_ledger::{Decision, Request, Retracted};

@@ -10,7 +10,7 @@
 //!
 //! The order grants any member's, so a node does not sign a plant's for another platform's turbine,
 //! unless a bridge reports that very turbine: on a broker that platforms share, it would bar its
-//! neighbours. While its register may be old, it keeps that *stranger's* isolation report unsigned,
+//! neighbours. While its register may be old, it keeps that *stranger's* retraction unsigned,
 //! in case the turbine has become its own.
 //!
 //! No repeat is dropped, nor answered with a retraction that has been sent: that one may be final
@@ -21,7 +21,7 @@
 //! retraction from those that it made.
 //!
 //! A repeat under one idempotency key is answered with the first. But it looks just like a new
-//! isolation report under an old key, so it is also *renewed*, by a further retraction that has no
+//! retraction under an old key, so it is also *renewed*, by a further retraction that has no
 //! key.
 
 use std::collections::{BTreeMap, BTreeSet};
