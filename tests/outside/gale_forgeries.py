@@ -77,6 +77,8 @@ EXTENDED = [
     {"kind": "extend", "turbine": "T1", "agreed_time": "2001-01-01T00:00:00Z", "due_in_s": 60},
 ]
 STILL_DUE = {"turbine": "T1", "dispatch": {"crew": "C0", "due": "2001-01-01T00:00:00Z"}, "locks": []}
+SENT = CREW | {"reason": "saved"}
+FAILED = "/v1/status", 200, {"position": 1, "disk_failure": "it is full"}, None
 ALARM = {"id": "forged", "acknowledged": None, "ended_at": None, "needs_acknowledgement": False}
 NO_ALARMS = "/v1/alarms", 200, {"current": True, "alarms": [], "raised": []}, None
 
@@ -118,6 +120,9 @@ GALE_FORGERIES = {
             saving(WORDS[1] | {"lockout": "id 1"}),
             CARRIED,
         ),
+    ],
+    gale.a_failed_disk_calls_no_new_crew_safe: [
+        story("a new crew", [STRING, SENT, *WORDS], FAILED, saving(SENT), listing(SAFE), FAILED),
     ],
     gale.people_at_risk_are_paged: [
         story("a crew under a stop with no alarm", [*SAFE, STOP], NO_ALARMS),

@@ -8,6 +8,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
+from itertools import takewhile
 from types import SimpleNamespace
 
 from people import CONTROLLERS, SUPERVISORS
@@ -263,6 +264,31 @@ def boarding_hangs_no_early_lock(history: History) -> Iterator[str]:
             it.stops_of(entry["turbine"]) for it in states_during(history, call, is_proved=False)
         ):
             yield f"{where(call)} hung a lock under a stop: {entry}"
+
+
+@at_the_gale("K9")
+def a_failed_disk_calls_no_new_crew_safe(history: History) -> Iterator[str]:
+    """Between two statuses that report a failed disk, no turbine is safe for a crew that was sent after the first."""
+    for call in history.reads("/v1/lockouts"):
+        around = history.last_status(call.node, call.sent), history.next_status(call.node, call.at)
+        if all(status and status.answer["disk_failure"] for status in around):
+            earlier = takewhile(lambda it: it.answer["disk_failure"], reversed_statuses(history, call))
+            last = history.position_possible(min(status.at for status in earlier))
+            known = {
+                (it, work.decision, work.crew)
+                for state in states(history)[: last + 1]
+                for it, work in state.work.items()
+            }
+            work = states(history)[call.answer["position"]].work
+            history.examined += 1
+            if new := [
+                it for it in call.answer["safe_to_board"] if (it, work[it].decision, work[it].crew) not in known
+            ]:
+                yield f"{where(call)} calls {new} safe for a crew that was sent after its disk had failed"
+
+
+def reversed_statuses(history: History, call: SimpleNamespace) -> Iterator[SimpleNamespace]:
+    return (status for status in reversed(history.statuses[call.node]) if status.at <= call.sent)
 
 
 def alarms_due(state: State) -> set[str]:

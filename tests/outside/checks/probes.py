@@ -73,7 +73,7 @@ OF_SITES = {
     "captured": {"one fleet": "S5", "surrounded": "C13", "flooded": "M15", "old keys": "M3"},
     "narrows": {"follower": "C9", "stuck telemetry": "O15", "absence": "O16", "epochs": "C11"},
     "demo": {"demo": "T9"},
-    "worksite": {"person's word": "L14", "proved dead": "L15", "stray locks": "L16"},
+    "worksite": {"person's word": "L14", "proved dead": "L15", "stray locks": "L16", "plant's false": "L19"},
     "control_room": {"paged": "T10", "mustered": "T11"},
     "amnesia": {"tickets": "O23", "doubt": "O24"},
     "clocks": {"clocks": "D24"},

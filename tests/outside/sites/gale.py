@@ -19,7 +19,7 @@ from people import CONTROLLERS, SUPERVISORS, TECHNICIANS
 
 from .common import comes_to
 
-FAULTS = "kill pause cut deaf mute lost_disk old_disk crash_loop split restart_all".split()
+FAULTS = "kill pause cut deaf mute lost_disk old_disk crash_loop failing_flush split restart_all".split()
 CREWS = [f"C{number}" for number in range(7)]
 # These are mean gaps for the whole fleet. Work is then stopped somewhere for about half of the time.
 STEP_GAP_S, STOP_GAP_S, RESUME_GAP_S, RETRACTION_GAP_S, SIGHTING_GAP_S = 0.25, 20, 10, 15, 30

@@ -1,14 +1,15 @@
-"""People's word on isolation while a platform is dead, and a lock where none should be."""
+"""People's word on isolation while a platform is dead or a plant says `false`, and a lock where none should be."""
 
 import time
 
 from boarding import grant, send_crew, their_platform
-from faults import stopped
+from faults import FINAL_WITHIN_S, repeated, stopped
 from people import CONTROLLERS, SUPERVISORS, TECHNICIANS
 
 from .common import comes_to, is_safe, verdict
 
 PROVED_FOR_S = 20
+REPORT_SPREADS_S = 10
 BOTH = [SUPERVISORS[0], CONTROLLERS[0]]
 
 
@@ -78,7 +79,29 @@ def stray_lock(trial):
     expect("once one is off", False)
 
 
+def plant_says_false(trial) -> None:
+    """A bridge reports its plant's `false`, and its retraction never arrives. People then vouch for the turbine."""
+    giver, members = their_platform(trial), trial.fleet.members
+    turbine, lockout, _ = send_crew(trial, giver)
+    report = {"bridge": "plant", "sessions": [], "turbines": []}
+
+    def send_report() -> None:
+        report["ticket"] = giver.call("POST", "/v1/listening", body=report).answer["ticket"]
+        report["turbines"] = [{"turbine": turbine, "connection": 1, "quiet_s": 0, "not_isolated_s": 0}]
+
+    giver.outcome(giver.say(turbine, lockout, isolated=True), FINAL_WITHIN_S)
+    all_say(trial, "plant's false", "on a word by hand", members, turbine, True)
+    with repeated(trial, send_report, 1):
+        time.sleep(REPORT_SPREADS_S)
+        all_say(trial, "plant's false", "once the plant says false", members, turbine, False)
+        verdict(giver, giver.say(turbine, lockout, isolated=True))
+        all_say(trial, "plant's false", "after another word by hand", members, turbine, False)
+        proving = giver.propose(kind="prove_dead", lockout=lockout, person=BOTH[0], lasts_s=600, by=BOTH)
+        verdict(giver, proving)
+        all_say(trial, "plant's false", "after a proving", members, turbine, False)
+
+
 def worksite(trial):
-    for story in dead_platform, stray_lock:
+    for story in dead_platform, stray_lock, plant_says_false:
         trial.say(story.__name__)
         story(trial)
