@@ -100,20 +100,22 @@ fn crews_reads_wake_a_large_idle_fleet_but_one_client_can_not_keep_it_awake() ->
     Ok(())
 }
 
-/// Evidence lapses on its way, and as in a large fleet no echoes renew it, so the node is not live. The proof holds however long it took.
+/// Evidence lapses on its way, and as in a large fleet no echoes renew it, so no node is live. The proof holds however long it took.
 #[test]
 fn a_patient_read_gets_its_proof_though_rounds_take_a_quarter_of_a_minute() -> Outcome {
     let (mut fleet, mut crews) = settled(7)?;
-    fleet.hosts.iter_mut().for_each(|host| host.disk_lag = seconds(15));
-    fleet.hosts[0].meddler = Some(Box::new(|node, now, input, out| {
-        use tidewatch_node::wire::Unrouted::Echo;
-        let is_echo = |bytes| matches!(codec::decode(bytes), Ok(Message::Unrouted(Echo(..))));
-        if !matches!(&input, tidewatch_node::Input::Received { bytes, .. } if is_echo(bytes)) {
-            node.step(now, input, out);
-        }
-    }));
+    for host in &mut fleet.hosts {
+        host.disk_lag = seconds(15);
+        host.meddler = Some(Box::new(|node, now, input, out| {
+            use tidewatch_node::wire::Unrouted::Echo;
+            let is_echo = |bytes| matches!(codec::decode(bytes), Ok(Message::Unrouted(Echo(..))));
+            if !matches!(&input, tidewatch_node::Input::Received { bytes, .. } if is_echo(bytes)) {
+                node.step(now, input, out);
+            }
+        }));
+    }
     crews.work(&mut fleet, seconds(120))?;
-    assert_ne!(status(&fleet, 0).state, State::Live);
+    assert!((0..7).all(|host| status(&fleet, host).state != State::Live));
     let (asked_at, position) = (fleet.hosts[0].clock(fleet.now()).uptime, fleet.audit().position());
     crews.work(&mut fleet, seconds(75))?;
     let node = fleet.hosts[0].node().unwrap();
