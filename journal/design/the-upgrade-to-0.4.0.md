@@ -20,3 +20,7 @@ We typed the guide's commands on five Debian roots with the real packages and `a
 - The guide had the OPC UA setting `turbine` added before the night. The bridge of 0.3.0 refuses unknown settings, so its next restart would have failed.
 
 [What 0.3.0 would misread](what-0.3.0-would-misread.md) has the two faults of the code.
+
+## Outside the checkout
+
+The upgraded packages above, of the `dev` profile, ran a lockout in roots that have no source. `cargo install --git` with a local URL built 103d4e99 in 30 minutes of processor, and that program's demo gave a lockout and a permit from an empty home.
