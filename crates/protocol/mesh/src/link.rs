@@ -35,6 +35,8 @@ pub(crate) struct Link {
 
     /// `None` until it has accepted the link.
     pub terms: Option<Terms>,
+    /// The terms of the link that this link replaced, and the time until which routes may go by them.
+    pub former_terms: Option<(Terms, Duration)>,
     pub reach: Reach,
 
     /// It runs 0.3.0, and must be told each reach whole.
@@ -75,6 +77,7 @@ impl Link {
             round_trip: None,
             leave_at: None,
             terms: None,
+            former_terms: None,
             reach: Reach::default(),
             is_on_wire_10: false,
             told_terms: None,

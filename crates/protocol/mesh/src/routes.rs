@@ -69,8 +69,10 @@ impl Routes {
         grid: &Grid,
         links: &[Link],
     ) -> Routes {
-        let responsive = links.iter().filter(|link| link.is_responsive);
-        let responsive: Vec<_> = responsive.filter_map(|it| Some((it, it.terms?))).collect();
+        let terms = |link: &Link| {
+            link.terms.filter(|_| link.is_responsive).or(link.former_terms.map(|it| it.0))
+        };
+        let responsive: Vec<_> = links.iter().filter_map(|it| Some((it, terms(it)?))).collect();
         let is_fit = fitness(&responsive);
         let relays = responsive.iter().map(|&(link, terms)| {
             let is_carrier =

@@ -35,6 +35,11 @@ const LAN_AGAIN_AFTER: Duration = Duration::from_secs(9);
 const MOVE_AFTER: Duration = Duration::from_secs(3);
 /// Links that work are moved one at a time, since each move interrupts a feed.
 const MOVE_EVERY: Duration = Duration::from_millis(200);
+/// If a provider returns for a whole large fleet, quicker moves leave every relay waiting for beats
+/// that were lost with an old link.
+const MOVE_IN_LARGE_FLEET_EVERY: Duration = Duration::from_secs(1);
+/// Any slower, and the uplink would be taken for one that reaches too few members.
+const MOVE_ALL_WITHIN: Duration = MOVE_TAKES.saturating_mul(2);
 /// Past this many on our LANs, only neighbours and members with no other route are joined there.
 const LOCAL_LINKS: usize = 8;
 const REDIALS_AT_ONCE: usize = 4;
@@ -155,8 +160,19 @@ impl Mesh {
                 && now >= self.move_at
                 && self.may_redial(now, link)
         };
-        let Some(at) = self.links.iter().position(is_due) else { return };
-        (self.move_at, self.links[at].redial_at) = (now + MOVE_EVERY, now + MOVE_AGAIN_AFTER);
+        let mut due = (0..self.links.len()).filter(|&at| is_due(&self.links[at]));
+        // By lot, or all the members of a line would move their links to one relay together.
+        let at = if self.is_large() {
+            Vec::from_iter(due).into_iter().choose(&mut self.rng)
+        } else {
+            due.next()
+        };
+        let Some(at) = at else { return };
+        let every = match self.is_large() {
+            true => MOVE_IN_LARGE_FLEET_EVERY.min(MOVE_ALL_WITHIN / self.links.len() as u32),
+            false => MOVE_EVERY,
+        };
+        (self.move_at, self.links[at].redial_at) = (now + every, now + MOVE_AGAIN_AFTER);
         self.dial_again_by(now, at, in_use);
     }
 

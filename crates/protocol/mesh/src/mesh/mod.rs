@@ -107,6 +107,8 @@ pub struct Mesh {
     reroute_at: Duration,
     dialer: Dialer,
     hang_ups: MemberSet,
+    /// The members whose last link was shed with notice, and not lost.
+    shed: MemberSet,
     displaced_for: BTreeMap<MemberId, Duration>,
     /// When each was last refused a place, or lost it to another.
     turned_away_at: BTreeMap<MemberId, Duration>,
@@ -170,6 +172,7 @@ impl Mesh {
             has_quorum: false,
             dialer: Dialer::default(),
             hang_ups: MemberSet::new(),
+            shed: MemberSet::new(),
             displaced_for: BTreeMap::new(),
             turned_away_at: BTreeMap::new(),
             banished_until: BTreeMap::new(),
@@ -286,11 +289,15 @@ impl Mesh {
     }
 
     /// A second link to one peer replaces the first, and both ends start afresh on it.
+    ///
+    /// A large fleet keeps the peer's routes until the peer accepts the new link. Otherwise every
+    /// neighbour would be told of a loss and a return, and would move its feeds twice.
     pub fn connected(&mut self, now: Now, peer: MemberId, dialed: bool, path: Path) {
         let now = now.uptime;
         self.dialer.connected(peer);
         let dialed = self.end_call(now, peer, dialed, path);
-        let seniority = self.unlink(peer).map_or(now, |replaced| replaced.seniority);
+        let replaced = self.unlink(peer);
+        let seniority = replaced.as_ref().map_or(now, |replaced| replaced.seniority);
         // A way out must not be shed in favour of the links that starved us.
         let seniority = if dialed && self.doubts_routes() { Duration::ZERO } else { seniority };
         let was_stranded = !dialed && self.is_stranded(now, peer);
@@ -302,6 +309,12 @@ impl Mesh {
         let at = self.links.partition_point(|link| link.peer < peer);
         self.links.insert(at, Link::new(now, peer, dialed, path, seniority));
         self.peers.insert(at, peer);
+        if let Some(replaced) = replaced.filter(|_| self.is_large()) {
+            let terms = replaced.terms.map(|terms| (terms, now + SILENCE));
+            (self.links[at].former_terms, self.links[at].reach) =
+                (terms.or(replaced.former_terms), replaced.reach);
+        }
+        self.shed.remove(peer);
         self.review_informed();
         self.links[at].was_stranded = was_stranded;
         let seen_at = (!self.links[at].is_local()).then_some(Remark::SeenAt(path.address));
@@ -340,7 +353,8 @@ impl Mesh {
         let stated = link.terms.map(|terms| (terms.capacity, terms.is_carried()));
         link.terms = message.terms.or(link.terms);
         let Some(terms) = link.terms else { return };
-        if let Some(reach) = message.reach {
+        // The first message on a link leaves out a reach that is empty.
+        if let Some(reach) = message.reach.or(link.former_terms.take().map(|_| Box::default())) {
             self.hear_reach(at, *reach);
         }
         if message.terms.is_some() {
@@ -435,6 +449,11 @@ impl Mesh {
         &self.responsive
     }
 
+    /// Whether the peer was a neighbour a moment ago, and has yet to accept the link that replaced its last.
+    pub fn is_relinking(&self, peer: MemberId) -> bool {
+        self.position(peer).is_some_and(|at| self.links[at].former_terms.is_some())
+    }
+
     pub fn round_trip(&self, peer: MemberId) -> Option<Duration> {
         self.links[self.position(peer)?].round_trip
     }
@@ -461,6 +480,11 @@ impl Mesh {
         reachable
     }
 
+    /// Whether the fleet has too many members to be linked all to all.
+    fn is_large(&self) -> bool {
+        self.others > self.tuning.degree
+    }
+
     fn position(&self, peer: MemberId) -> Option<usize> {
         self.peers.binary_search(&peer).ok()
     }
@@ -478,6 +502,7 @@ impl Mesh {
 
     fn lose(&mut self, now: Duration, peer: MemberId) {
         if let Some(link) = self.unlink(peer) {
+            self.shed.extend((link.is_leaving() && self.is_large()).then_some(peer));
             self.calls.note_sent(now, peer);
             self.dialer.lost(now, peer, link.connected_at);
             if now >= link.connected_at + HANG_UP_AFTER {
@@ -545,6 +570,9 @@ impl Mesh {
                 } else {
                     self.responsive.remove(link.peer);
                 }
+            }
+            if link.former_terms.take_if(|(_, until)| now >= *until).is_some() {
+                (link.reach, self.are_routes_stale) = (Reach::default(), true);
             }
             let last_sign = if link.terms.is_some() { link.heard_at } else { link.connected_at };
             // One that says it is leaving and never does would hold a place for nothing.

@@ -62,12 +62,12 @@ impl Mesh {
     }
 
     fn usual_target(&self) -> usize {
-        if self.carrying.defers && self.others > self.tuning.degree {
+        if self.carrying.defers && self.is_large() {
             return DEFERRING_SKY_LINKS;
         }
         // In a small fleet, the others would only call a platform again.
         let is_callable = self.roster.get(self.me).is_some_and(|me| me.address.is_some());
-        let keeps_few = self.is_lean && (self.others > self.tuning.degree || !is_callable);
+        let keeps_few = self.is_lean && (self.is_large() || !is_callable);
         self.tuning.target(keeps_few.then_some(self.capacity), self.others)
     }
 
@@ -256,6 +256,15 @@ impl Mesh {
 
     pub(super) fn dial(&mut self, now: Duration) {
         let (mut links, mut drawn) = self.count(now);
+        // A link that is being dialed again needs no replacement, which would be shed a few seconds later.
+        let is_redialed = |link: &&Link| {
+            link.silence(now) >= REPLACE_AFTER
+                && !link.is_local()
+                && self.calls.is_calling(link.peer)
+        };
+        for link in self.links.iter().filter(is_redialed).filter(|_| self.is_large()) {
+            (links, drawn) = (links + 1, drawn + usize::from(self.is_drawn(link)));
+        }
         // Silence on such a link most likely means that it is full, and handshakes would keep it so.
         if self.measured.down_bits_s < EASILY_FILLED_BITS_S {
             links = self.links.iter().filter(|it| !it.is_leaving() && !it.is_local()).count();
@@ -263,7 +272,7 @@ impl Mesh {
         }
         let (out_of_reach, mut usual) = (self.out_of_reach(), self.usual_target());
         // The platforms that take calls have no room for all the links that the rest would like.
-        if self.others > self.tuning.degree && !out_of_reach.is_empty() {
+        if self.is_large() && !out_of_reach.is_empty() {
             let in_reach = self.dialable.difference(&out_of_reach).len();
             usual = (usual * in_reach / self.dialable.len().max(1)).max(usual.min(2 * DRAWN_MIN));
         }
@@ -272,11 +281,10 @@ impl Mesh {
         // Others are dialing too, and their calls will fill most of a platform's places.
         let called =
             self.roster.get(self.me).is_some_and(|me| me.address.is_some() && me.weight > 0);
-        let short =
-            if called && self.others > self.tuning.degree { short.div_ceil(3) } else { short };
+        let short = if called && self.is_large() { short.div_ceil(3) } else { short };
         let partners = self.partners_to_call().difference(&out_of_reach);
         // A lean node finds its own links. But one that is in need may call on anyone.
-        let is_at_ease = self.others > self.tuning.degree && !self.starved && links >= usual / 2;
+        let is_at_ease = self.is_large() && !self.starved && links >= usual / 2;
         self.left_alone_until.retain(|_, until| now < *until);
         let mut dialable = self.dialable.difference(&self.banished(now));
         if is_at_ease && (self.reaches_quorum() || self.measured.down_bits_s < EASILY_FILLED_BITS_S)
@@ -289,7 +297,7 @@ impl Mesh {
             linked: &self.linked().union(&self.calls.members()),
             reached: self.routes.reached(),
             stand_ins: &self.feeds.difference(&self.grid_partners).difference(&out_of_reach),
-            spared: match (is_at_ease, self.others > self.tuning.degree && links > 0) {
+            spared: match (is_at_ease, self.is_large() && links > 0) {
                 (true, _) => &self.lean_peers.union(&out_of_reach),
                 (false, true) => &out_of_reach,
                 (false, false) => &MemberSet::new(),

@@ -15,8 +15,9 @@ use crate::message::{Reach, Remark, Terms};
 const ADVERTISE_EACH: Duration = Duration::from_millis(20);
 /// and at least this long.
 const ADVERTISE_EVERY_MIN: Duration = Duration::from_millis(400);
-/// A new link that brings nobody new in reach waits this many times as long to be told.
-const SHORTER_ROUTE_TURNS: f32 = 4.0;
+/// Minor news waits this many times as long: a new or shed link that changes nobody's reach, and a
+/// large fleet's change of surplus. Each fault is followed by half a minute of such news.
+const MINOR_NEWS_TURNS: f32 = 4.0;
 /// With more, a reach is longer than its packet's headers, and neighbours are told only how it has changed.
 const NEIGHBOURS_TOLD_WHOLE_MAX: usize = 56;
 
@@ -59,12 +60,12 @@ impl Mesh {
     pub(super) fn tell_neighbours(&mut self, now: Duration, out: &mut Vec<Action>) {
         let every = ADVERTISE_EVERY_MIN.max(ADVERTISE_EACH * self.links.len() as u32);
         let turns = now.saturating_sub(self.advertised_at).div_duration_f32(every);
-        let advertising = turns >= 1.0;
+        let is_turn_for = |is_minor| turns >= if is_minor { MINOR_NEWS_TURNS } else { 1.0 };
         // A lean link that has fallen behind has no room for others' traffic, but for those that it carries.
         let is_full =
             self.is_lean && !self.relaying && self.local().is_empty() && self.reaches_quorum();
         let reach = if is_full { &Reach::default() } else { self.routes.reach() };
-        let count = self.count(now);
+        let (count, is_large) = (self.count(now), self.is_large());
         for at in 0..self.links.len() {
             let link = &self.links[at];
             let terms = Terms {
@@ -80,12 +81,16 @@ impl Mesh {
             let link = &mut self.links[at];
             let mut message = Message::default();
             let is_new = link.told_terms.is_none();
-            let is_only_shorter = || {
+            let is_minor = || {
                 link.told_reach.within_two == reach.within_two
-                    && link.told_reach.neighbours.is_subset(&reach.neighbours)
+                    && link
+                        .told_reach
+                        .neighbours
+                        .difference(&reach.neighbours)
+                        .is_subset(&self.shed)
             };
-            let is_due = advertising && (turns >= SHORTER_ROUTE_TURNS || !is_only_shorter());
-            if (is_new || is_due) && link.told_reach != *reach {
+            let is_rerouted = link.told_reach != *reach && (is_new || is_turn_for(is_minor()));
+            if is_rerouted {
                 // A neighbour keeps only so many of the carried, and could not follow changes to the rest.
                 let is_as_told = !is_new && link.told_reach.carried.len() <= CARRIED_MAX;
                 let is_long = reach.neighbours.len() > NEIGHBOURS_TOLD_WHOLE_MAX;
@@ -98,7 +103,11 @@ impl Mesh {
                 link.told_reach.clone_from(reach);
             }
             let is_news = link.told_terms.is_none_or(|told| told.known != terms.known);
-            if is_news || advertising && link.told_terms != Some(terms) {
+            let is_minor = |told: Terms| {
+                is_large && !is_rerouted && Terms { surplus: terms.surplus, ..told } == terms
+            };
+            if is_news || link.told_terms.is_some_and(|it| it != terms && is_turn_for(is_minor(it)))
+            {
                 link.told_terms = Some(terms);
                 message.terms = Some(terms);
             }

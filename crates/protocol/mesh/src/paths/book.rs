@@ -31,6 +31,8 @@ const CHANGES: Pace = Pace { burst: 12, every: Duration::from_secs(60) };
 const OWN_CHANGES: Pace = Pace { burst: 8, ..CHANGES };
 /// Offers are gathered for this long.
 const TURN: Duration = Duration::from_millis(300);
+/// Offers take a packet on each link. While many members move, the links therefore take turns.
+const OFFERS: Pace = Pace { burst: 64, every: Duration::from_millis(125) };
 /// Even when the whole fleet moves at once, lists take only one part in so many of the link.
 const LINK_SHARE_ONE_IN: u64 = 10;
 const USUAL_LIST_BYTES: i64 = 90;
@@ -51,6 +53,7 @@ pub(crate) struct Book {
     own_changes: Allowance,
     asked_at: BTreeMap<MemberId, Duration>,
     room_bytes: i64,
+    offers: Allowance,
     turn_at: Duration,
     pub(super) traces: Traces,
     is_unsaved: bool,
@@ -111,6 +114,11 @@ impl Book {
     ) {
         let is_news = |it: &&(_, _)| roster.active(it.0).is_some() && it.1 > self.version(it.0);
         exchange.offered.extend(offers.iter().filter(is_news).copied());
+        for (author, _) in
+            offers.iter().filter(|(author, version)| *version >= self.version(*author))
+        {
+            exchange.to_offer.remove(*author);
+        }
     }
 
     pub fn wanted(exchange: &mut Exchange, authors: &MemberSet) {
@@ -227,7 +235,7 @@ impl Book {
             link.remarks.extend((!wants.is_empty()).then_some(Remark::Wants(wants)));
             // On another roster it might take a good list for a forgery, and not be offered it again.
             if self.room_bytes > 0 && link.terms.is_some_and(|it| it.known == roster.epoch) {
-                for remark in self.serve(&mut link.exchange) {
+                for remark in self.serve(now, &mut link.exchange) {
                     self.room_bytes -= codec::encoded_len(&remark) as i64;
                     link.remarks.push(remark);
                 }
@@ -247,14 +255,20 @@ impl Book {
         wants
     }
 
-    fn serve(&self, exchange: &mut Exchange) -> impl Iterator<Item = Remark> + use<> {
+    fn serve(
+        &mut self,
+        now: Duration,
+        exchange: &mut Exchange,
+    ) -> impl Iterator<Item = Remark> + use<> {
         // Well within a message, however long each list is.
         let most = (1 + self.room_bytes / USUAL_LIST_BYTES).min(128) as usize;
         let sending: MemberSet = exchange.to_send.iter().take(most).collect();
         exchange.to_send = exchange.to_send.difference(&sending);
         let lists = Vec::from_iter(sending.iter().filter_map(|it| self.lists.get(&it).cloned()));
         lists.iter().for_each(|list| _ = exchange.sent.insert(list.author));
-        let offering = std::mem::take(&mut exchange.to_offer);
+        let may_offer = !exchange.to_offer.is_empty() && self.offers.take(now, OFFERS);
+        let offering =
+            if may_offer { std::mem::take(&mut exchange.to_offer) } else { MemberSet::new() };
         let offers = Vec::from_iter(offering.iter().map(|it| (it, self.version(it))));
         let lists = (!lists.is_empty()).then_some(Remark::Lists(lists));
         lists.into_iter().chain((!offers.is_empty()).then_some(Remark::Offers(offers)))

@@ -131,7 +131,9 @@ impl Feeds {
             // Silence alone may be the fault of this node's own link, which more dials would fill.
             let is_gone = |feed: &Feed| match around.relays(feed.relay) {
                 Some(relays) => !relays,
-                None if around.neighbours.members().contains(feed.relay) => {
+                None if around.neighbours.members().contains(feed.relay)
+                    || around.mesh.is_relinking(feed.relay) =>
+                {
                     !signing.contains(feed.relay)
                 }
                 None => now >= feed.starts_at,
