@@ -38,6 +38,11 @@ impl Progress {
         !self.has_moved_within(now, STALL)
     }
 
+    /// Whether the round before the frontier ended a stall.
+    pub fn has_just_stalled(&self) -> bool {
+        self.took > STALL
+    }
+
     pub fn has_moved_within(&self, now: Now, span: Duration) -> bool {
         now.uptime < self.since + span
     }

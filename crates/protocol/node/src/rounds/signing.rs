@@ -456,8 +456,10 @@ impl Rounds {
             && may_win.unwrap_or_else(|| is_fit() && self.may_propose_in(now, agreement, mesh))
     }
 
+    /// In the round after a stall, proposers can't yet see each other's proposal blocks, and would
+    /// make a crowd.
     fn may_propose_in(&self, now: Now, agreement: &Agreement, mesh: &Mesh) -> bool {
-        let cadence = &self.voter.cadence;
+        let (cadence, members) = (&self.voter.cadence, agreement.roster().members.len());
         let round = || {
             cadence.round_in_reach(now.uptime + cadence.crossing(self.tuning.proposal_block_margin))
         };
@@ -467,6 +469,7 @@ impl Rounds {
             && agreement.order.last_head() > 0
             && !agreement.order.is_closed()
             && !self.progress.is_stalled(now)
+            && (members <= DIRECT_MEMBERS_MAX || !self.progress.has_just_stalled())
             && !self.is_remote_light_peer(mesh)
             && has_room_for_a_proposal_block(&agreement.view, round())
     }

@@ -137,6 +137,8 @@ pub(super) struct Gossip {
     /// Until then it asks for candidate blocks, which pushes have been failing to bring.
     seeks_until: Duration,
     is_behind: bool,
+    /// As of the last tick.
+    is_stalled: bool,
     /// Where most neighbours say they are.
     fleet: Height,
     /// The frontier at which feeds were last judged, and when they are next reviewed.
@@ -212,6 +214,7 @@ impl Gossip {
             widened_at: Duration::ZERO,
             seeks_until: Duration::ZERO,
             is_behind: false,
+            is_stalled: false,
             fleet: Height::default(),
             is_contested: false,
             judged: Height::default(),

@@ -139,6 +139,38 @@ impl Gossip {
             .for_each(|own| self.send_to_relays(Message::RoundBlocks(own), view, around));
     }
 
+    /// Pushes this node's lists and payload blocks again as a stall ends, since whatever stopped
+    /// the round blocks lost those too. Otherwise the whole fleet asks for a list that three
+    /// members hold, and the next rounds have no candidates.
+    fn resend_after_stall(
+        &mut self,
+        now: Duration,
+        (agreement, pool): (&Agreement, &Pool),
+        around: &Surroundings,
+    ) {
+        let (view, frontier) = (&agreement.view, agreement.view.frontier());
+        if std::mem::replace(&mut self.is_stalled, around.is_stalled) == around.is_stalled
+            || view.roster().members.len() <= DIRECT_MEMBERS_MAX
+        {
+            return;
+        }
+        if around.is_stalled {
+            // A relay's second hop may have been lost as well, so it makes that hop once more.
+            return self.forwarded.clear();
+        }
+        for round in (frontier.saturating_sub(2)..=frontier + 2).filter(|_| !around.is_behind) {
+            let mut own = Events::at(view.at(round));
+            let lists = view.lists(round).filter(|list| list.author == self.me);
+            own.lists.extend(lists.map(|list| (list.signed().clone(), None)));
+            // Older payload blocks would come just as members sign, and have a close election.
+            let payload_blocks = view
+                .payload_blocks(round)
+                .filter(|it| it.slot.author == self.me && round >= frontier);
+            own.payload_blocks.extend(payload_blocks.map(|it| it.signed().clone()));
+            self.publish(now, &own, (agreement, pool), around);
+        }
+    }
+
     /// It follows the path of this node's events, and shares their packets.
     pub fn attest(
         &mut self,
@@ -379,6 +411,7 @@ impl Gossip {
     ) -> MemberSet {
         let (now, view) = (post.now.uptime, &agreement.view);
         (self.is_behind, self.fleet) = (around.is_behind, around.neighbours.typical().frontier);
+        self.resend_after_stall(now, (agreement, pool), around);
         self.pass_on(now, (view, pool), around);
         let sent = self.flush(around, rng, post);
         let sent = sent.union(&self.hosting.light_peers.serve(
