@@ -4,6 +4,7 @@ use tidewatch_fleet::MemberId;
 use tidewatch_node::Input;
 use tidewatch_node::wire::{Note, Place};
 use tidewatch_sim::{PROMISED, Weather};
+use tidewatch_weather::Modem;
 
 use super::*;
 
@@ -186,5 +187,68 @@ fn a_quarter_that_crashes_under_double_load_leaves_no_slower_decisions_or_higher
         waits[waits.len() * 9 / 10]
     });
     assert!(after < before + Duration::from_millis(500), "{before:?} before, and {after:?}");
+    Ok(())
+}
+
+fn set_dishes_dead(fleet: &mut Fleet, are_dead: bool) {
+    fleet.hosts.iter_mut().for_each(|host| host.paths.is_dish_dead = are_dead);
+}
+
+#[test]
+fn a_list_that_is_lost_in_a_blackout_crosses_the_fleet_as_the_stall_ends() -> Outcome {
+    let (mut fleet, mut crews) = busy(1)?;
+    let holders = |fleet: &Fleet, (round, author)| {
+        let views = fleet.hosts.iter().filter_map(|host| Some(host.node()?.view()));
+        views.filter(|view| view.lists(round).any(|list| list.author == author)).count()
+    };
+    let frontiers = |fleet: &Fleet| Vec::from_iter((0..MEMBERS).map(|it| status(fleet, it).round));
+    let round = frontiers(&fleet)[0] + 1;
+    let lists = Vec::from_iter((0..MEMBERS as u16).map(|author| (round, MemberId(author))));
+    while lists.iter().all(|&list| holders(&fleet, list) == 0) {
+        crews.work(&mut fleet, Duration::from_millis(1))?;
+    }
+    set_dishes_dead(&mut fleet, true);
+    crews.work(&mut fleet, seconds(5))?;
+    let lost = Vec::from_iter(lists.into_iter().filter(|&list| holders(&fleet, list) > 0));
+    assert!(lost.iter().all(|&list| holders(&fleet, list) * 3 < MEMBERS), "a list got through");
+
+    set_dishes_dead(&mut fleet, false);
+    let returned_at = fleet.now();
+    while frontiers(&fleet).iter().any(|&frontier| frontier < round + 2) {
+        assert!(fleet.now() < returned_at + seconds(10), "the stall goes on");
+        crews.work(&mut fleet, Duration::from_millis(100))?;
+    }
+    crews.work(&mut fleet, seconds(1))?;
+    let held_by = Vec::from_iter(lost.iter().map(|&list| holders(&fleet, list)));
+    assert!(held_by.iter().all(|count| count + 2 >= MEMBERS), "held by only {held_by:?}");
+    Ok(())
+}
+
+#[test]
+fn a_providers_outage_and_return_add_few_links_and_delay_no_decision_by_15_s() -> Outcome {
+    let layout = Layout { watches_signatures: false, ..Layout::new(100, Profile::GEO) };
+    let (mut fleet, mut crews) = (Fleet::started(layout, 1), Crews::new(200, 480, 1));
+    for index in 0..100 {
+        let host = &mut fleet.hosts[index];
+        host.paths.second_uplink = Some(Modem::new(host.modem.link(), index as u64));
+        host.crash();
+        fleet.start(index);
+    }
+    fleet.settle(PROMISED)?;
+    crews.work(&mut fleet, seconds(8))?;
+    let links = |fleet: &Fleet| (0..100).map(|host| status(fleet, host).peers).sum::<usize>();
+    let (began, calm_links, mut most_links) = (fleet.now(), links(&fleet), 0);
+    for (are_dead, lasts_s) in [(true, 25), (false, 40)] {
+        set_dishes_dead(&mut fleet, are_dead);
+        for _ in 0..lasts_s {
+            crews.work(&mut fleet, seconds(1))?;
+            most_links = most_links.max(links(&fleet));
+        }
+    }
+    assert!(most_links * 4 <= calm_links * 5, "{calm_links} links became {most_links}");
+    for (from_s, to_s, limit_s) in [(0, 25, 15), (25, 55, 8)] {
+        let waits = waits(&fleet, began + seconds(from_s)..began + seconds(to_s), |_| true);
+        assert!(waits.last() < Some(&seconds(limit_s)), "from {from_s} s: {waits:.1?}");
+    }
     Ok(())
 }
