@@ -56,6 +56,9 @@ struct Options {
     /// A phase in which every first uplink is dead, and one after it. All have a second.
     #[arg(long)]
     outage: bool,
+    /// The squall of the lab's `hangover`, and three phases of 15 s after it.
+    #[arg(long)]
+    squall: bool,
     /// A phase of so many decisions a second, and half a phase after it.
     #[arg(long, default_value_t = 0)]
     rush: u32,
@@ -219,6 +222,9 @@ fn main() -> Result<(), Violation> {
             run.phase(phase, seconds)?;
         }
     }
+    if options.squall {
+        run.squall(&options)?;
+    }
     if options.burst > 0 {
         (0..options.burst).for_each(|it| drop(run.fleet.lock_out(nodes - 1, &format!("V{it}"))));
         run.phase("burst", 1)?;
@@ -277,6 +283,35 @@ impl Run {
         self.phase("cut", 0)?;
         self.troubles.end(&mut self.fleet, Trouble::Cut, &island);
         self.phase("rejoining", seconds)
+    }
+
+    /// Half of the links fade for 10 s under TCP flows, and meanwhile an eighth of the nodes pause for 5 s.
+    fn squall(
+        &mut self,
+        &Options { nodes, rate_percent, seed, .. }: &Options,
+    ) -> Result<(), Violation> {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let drawn = rand::seq::index::sample(rng, nodes, nodes * 5 / 8).into_vec();
+        let (wet, paused) = drawn.split_at(nodes / 2);
+        let [wet, paused] = [wet, paused].map(|hosts| BTreeSet::from_iter(hosts.iter().copied()));
+        let kbit = Some([400, 900].map(|kbit| kbit * rate_percent / 100));
+        let fade = Trouble::Fade(Weather {
+            kbit,
+            burst_loss: 0.05,
+            uploads: 1,
+            downloads: 2,
+            ..Weather::CLEAR
+        });
+        self.troubles.begin(&mut self.fleet, fade, &wet);
+        self.work(3)?;
+        self.troubles.begin(&mut self.fleet, Trouble::Pause, &paused);
+        self.work(5)?;
+        self.troubles.end(&mut self.fleet, Trouble::Pause, &paused);
+        self.phase("squall", 2)?;
+        self.troubles.end(&mut self.fleet, fade, &wet);
+        ["up to 15 s after", "up to 30 s after", "up to 45 s after"]
+            .into_iter()
+            .try_for_each(|phase| self.phase(phase, 15))
     }
 
     /// Gives the platforms whose paths it changed.
