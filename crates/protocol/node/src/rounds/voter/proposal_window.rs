@@ -8,13 +8,20 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewatch_fleet::{Height, MemberId, Round};
+use tidewatch_fleet::{Height, MemberId, Round, Rules};
 use tidewatch_ledger::Origin;
 use tidewatch_order::{Count, Order, PROPOSAL_BLOCKS_MAX, Role, Slot, View};
 
 use crate::Payload;
 
-const CLOSED_ROUNDS: Round = 40;
+/// After the last head that asks for it. A member that sees trouble asks for several rounds.
+const CLOSED_ROUNDS: Round = 8;
+/// Release 0.3.0 closes for this long, and members that opened sooner would have close elections.
+/// No member runs that release once these rules are in force.
+const CLOSED_UNDER_OLD_RULES: (Round, Rules) = (40, 8);
+/// Trouble that comes back within so many rounds of an opening is reported for as many. A storm then
+/// closes the window briefly, while liars who keep making trouble get few turns.
+const RELAPSE_ROUNDS: Round = 40;
 /// An honest proposal block that comes just as members sign is settled by this row.
 const CLOSE_ELECTION_ROWS: u64 = 4;
 /// Time for one of this node's reports to be a head.
@@ -29,6 +36,8 @@ const PROPOSAL_BLOCKS_SEEN_MAX: usize = PROPOSAL_BLOCKS_MAX / 2 + 1;
 pub(crate) struct ProposalWindow {
     /// Proposal blocks below this are neither made, cited nor passed on.
     pub opens: Height,
+    /// The end of the last closing that lasted over one round.
+    reopens: Option<Height>,
     /// The last round in which it saw a crowd.
     crowded: Option<Height>,
     /// Until this, its candidate blocks ask for the proposal window to close.
@@ -55,11 +64,14 @@ impl ProposalWindow {
     fn see_crowd(&mut self, view: &View<Payload>, height: Height) {
         let is_near = |last: Height| {
             last.epoch == height.epoch
-                && (1..CLOSED_ROUNDS).contains(&last.round.abs_diff(height.round))
+                && Some(last) >= self.reopens
+                && (1..RELAPSE_ROUNDS).contains(&last.round.abs_diff(height.round))
         };
-        if self.crowded.replace(height).is_some_and(is_near) {
-            self.close(height);
+        let is_second = self.crowded.is_some_and(is_near);
+        self.crowded = Some(height);
+        if is_second {
             self.report(view);
+            self.close(view, height);
         } else {
             self.opens = self.opens.max(view.at(height.round + 1));
         }
@@ -79,19 +91,27 @@ impl ProposalWindow {
                         && verdict(payload_block.slot)
                             .is_some_and(|it| it.1 == Some(payload_block.hash())) =>
                 {
-                    self.close(payload_block.height)
+                    self.close(view, payload_block.height)
                 }
                 _ => {}
             }
         }
     }
 
-    fn close(&mut self, from: Height) {
-        self.opens = self.opens.max(Height { round: from.round + CLOSED_ROUNDS, ..from });
+    fn close(&mut self, view: &View<Payload>, from: Height) {
+        let (old_rounds, new_rules) = CLOSED_UNDER_OLD_RULES;
+        let rounds = if view.roster().rules < new_rules { old_rounds } else { CLOSED_ROUNDS };
+        let reopens = Height { round: from.round + rounds, ..from };
+        (self.opens, self.reopens) = (self.opens.max(reopens), self.reopens.max(Some(reopens)));
     }
 
     pub fn report(&mut self, view: &View<Payload>) {
-        self.reports_until = view.at(view.frontier() + REPORTED_ROUNDS);
+        let frontier = view.at(view.frontier());
+        let is_relapse = self.reopens.is_some_and(|at| {
+            (at..Height { round: at.round + RELAPSE_ROUNDS, ..at }).contains(&frontier)
+        });
+        let rounds = if is_relapse { RELAPSE_ROUNDS } else { REPORTED_ROUNDS };
+        self.reports_until = self.reports_until.max(view.at(frontier.round + rounds));
     }
 
     pub fn is_open(&self, height: Height) -> bool {
