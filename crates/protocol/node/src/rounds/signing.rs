@@ -52,6 +52,12 @@ const NEAR: Duration = Duration::from_millis(150);
 const ROUND_BYTES_MIN: f32 = 600.0;
 /// What a round's own bursts leave in a modem's two queues. The margins allow for that.
 const OWN_QUEUES: Duration = Duration::from_millis(200);
+/// A round with so many bodies is rough. A steady storm seldom has as many, and gains by proposal blocks.
+const ROUGH_BODIES_MIN: usize = 16;
+/// A larger fleet has more stragglers, and is allowed a body for each so many voters.
+const VOTERS_PER_ROUGH_BODY: usize = 24;
+/// A rough round holds back proposal blocks for this many rounds.
+const ROUGH_ROUNDS: Round = 3;
 /// A disk that has stopped is not given more.
 const UNFLUSHED_MAX: usize = 16;
 /// A payload block with nothing in it, in its packet.
@@ -456,10 +462,20 @@ impl Rounds {
             && may_win.unwrap_or_else(|| is_fit() && self.may_propose_in(now, agreement, mesh))
     }
 
-    /// In the round after a stall, proposers can't yet see each other's proposal blocks, and would
-    /// make a crowd.
+    /// Whether a large fleet has just stalled, or its members have lately signed many different bodies.
+    ///
+    /// Proposers then can't see each other's proposal blocks in time, and make a crowd. Each block
+    /// that only some members hold adds bodies, which slow the next round, which gathers a larger crowd.
+    fn are_rounds_rough(&self, view: &View<Payload>) -> bool {
+        let bodies_min = ROUGH_BODIES_MIN.max(view.voters().span() / VOTERS_PER_ROUGH_BODY);
+        let mut recent = view.frontier().saturating_sub(ROUGH_ROUNDS)..view.frontier();
+        view.roster().members.len() > DIRECT_MEMBERS_MAX
+            && (self.progress.has_just_stalled()
+                || recent.any(|round| view.round_blocks(round).count() >= bodies_min))
+    }
+
     fn may_propose_in(&self, now: Now, agreement: &Agreement, mesh: &Mesh) -> bool {
-        let (cadence, members) = (&self.voter.cadence, agreement.roster().members.len());
+        let cadence = &self.voter.cadence;
         let round = || {
             cadence.round_in_reach(now.uptime + cadence.crossing(self.tuning.proposal_block_margin))
         };
@@ -469,7 +485,7 @@ impl Rounds {
             && agreement.order.last_head() > 0
             && !agreement.order.is_closed()
             && !self.progress.is_stalled(now)
-            && (members <= DIRECT_MEMBERS_MAX || !self.progress.has_just_stalled())
+            && !self.are_rounds_rough(&agreement.view)
             && !self.is_remote_light_peer(mesh)
             && has_room_for_a_proposal_block(&agreement.view, round())
     }
