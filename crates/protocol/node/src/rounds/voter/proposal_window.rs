@@ -16,9 +16,9 @@ use crate::Payload;
 
 /// After the last head that asks for it. A member that sees trouble asks for several rounds.
 const CLOSED_ROUNDS: Round = 8;
-/// Release 0.3.0 closes for this long, and members that opened sooner would have close elections.
-/// No member runs that release once these rules are in force.
-const CLOSED_UNDER_OLD_RULES: (Round, Rules) = (40, 8);
+/// Release 0.3.0 always closes for this long, and members that opened sooner would have close elections.
+const CLOSED_BESIDE_0_3_0_ROUNDS: Round = 40;
+const RULES_WITHOUT_0_3_0: Rules = 8;
 /// Trouble that comes back within so many rounds of an opening is reported for as many. A storm then
 /// closes the window briefly, while liars who keep making trouble get few turns.
 const RELAPSE_ROUNDS: Round = 40;
@@ -36,7 +36,7 @@ const PROPOSAL_BLOCKS_SEEN_MAX: usize = PROPOSAL_BLOCKS_MAX / 2 + 1;
 pub(crate) struct ProposalWindow {
     /// Proposal blocks below this are neither made, cited nor passed on.
     pub opens: Height,
-    /// The end of the last closing that lasted over one round.
+    /// The end of the last brief closing, not counting those of a single round.
     reopens: Option<Height>,
     /// The last round in which it saw a crowd.
     crowded: Option<Height>,
@@ -99,10 +99,11 @@ impl ProposalWindow {
     }
 
     fn close(&mut self, view: &View<Payload>, from: Height) {
-        let (old_rounds, new_rules) = CLOSED_UNDER_OLD_RULES;
-        let rounds = if view.roster().rules < new_rules { old_rounds } else { CLOSED_ROUNDS };
+        let is_brief = view.roster().rules >= RULES_WITHOUT_0_3_0;
+        let rounds = if is_brief { CLOSED_ROUNDS } else { CLOSED_BESIDE_0_3_0_ROUNDS };
         let reopens = Height { round: from.round + rounds, ..from };
-        (self.opens, self.reopens) = (self.opens.max(reopens), self.reopens.max(Some(reopens)));
+        (self.opens, self.reopens) =
+            (self.opens.max(reopens), self.reopens.max(is_brief.then_some(reopens)));
     }
 
     pub fn report(&mut self, view: &View<Payload>) {
