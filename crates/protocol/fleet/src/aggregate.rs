@@ -70,6 +70,15 @@ impl Aggregate {
         elsewhere.fold(MemberSet::new(), |all, it| all.union(&it)).intersection(&listing.everyone)
     }
 
+    /// Whether the total of `aggregates` would be within the limits of one aggregate.
+    pub fn fit_in_one(aggregates: &[&Aggregate]) -> bool {
+        let contents = Contents::of(aggregates);
+        contents.is_within_limits() && {
+            let total = Aggregate { parts: contents.into_parts(), ..*aggregates[0] };
+            codec::encoded_len(&total) <= Aggregate::BYTES_MAX
+        }
+    }
+
     /// Parts `aggregates` into a few groups that can each be added up: within one, no two
     /// aggregates list a member under different contents. Gives their places.
     pub fn agreeing(aggregates: &[&Aggregate]) -> Vec<Vec<usize>> {

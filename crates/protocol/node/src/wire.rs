@@ -173,6 +173,15 @@ impl Post<'_> {
         self.send(peer, lane, message);
     }
 
+    /// As `answer`, for a message that is encoded already and is for members only.
+    pub fn answer_with_events(&mut self, peer: MemberId, lane: Lane, bytes: Vec<u8>) {
+        self.budget.charge(self.now, peer, bytes.len());
+        if self.informed.contains(peer) {
+            self.budget.spend(bytes.len() + PACKET_OVERHEAD_BYTES);
+            self.out.push(Effect::Send { peer, lane, bytes });
+        }
+    }
+
     /// A node that comes back on an old roster takes a removed member for a neighbour, and would
     /// pass on to it whatever it heard. So it is told nothing of the kind until it is `informed`.
     pub fn send(&mut self, peer: MemberId, lane: Lane, message: &Message) {

@@ -277,13 +277,27 @@ impl<P> Conduct<'_, P> {
             None => (None, Vec::new()),
         };
         // Whole seconds, so that most members sign one body. Rounded down, it could meet a deadline that has passed.
-        let time = Timestamp(self.now.wall.0.checked_next_multiple_of(1000).unwrap_or(u64::MAX));
+        let time = self.now.wall.0.checked_next_multiple_of(self.time_step_ms(round));
+        let time = Timestamp(time.unwrap_or(u64::MAX));
         Some(RoundBlock {
             height: self.view.at(round),
             time,
             list,
             payload_blocks: payload_blocks.into(),
         })
+    }
+
+    /// A slow round is signed over many seconds, and each second makes more bodies, which slow a
+    /// large fleet further. So its voters round their time up by a step of about one round. To every
+    /// rule and every reader, such a voter is one whose clock is up to three seconds fast.
+    fn time_step_ms(&self, round: Round) -> u64 {
+        let since = self.quorums.of_any_from(round.saturating_sub(3)).unwrap_or(self.now.uptime);
+        match (self.now.uptime.saturating_sub(since) / 2).as_millis() {
+            _ if !self.view.is_large() => 1000,
+            3000.. => 4000,
+            1700.. => 2000,
+            _ => 1000,
+        }
     }
 
     /// A view that holds two variants knows their author for a forker, so these are one for each slot.

@@ -96,6 +96,6 @@ pub use ranking::ranking;
 pub use room::{BRANCHES_MAX, Leave};
 pub use signatures::Signatures;
 pub use table::Table;
-pub use totals::totals;
+pub use totals::{addable, totals};
 pub use view::{SERVED_ROUNDS, Unfit, View};
 pub use votes::{Count, Timing, Vote};

@@ -33,6 +33,8 @@ use crate::{
 /// Kept under the floor for a peer that began from an older checkpoint. On a bad link that peer is
 /// some 50 rounds behind by the time it has the ledger.
 pub const SERVED_ROUNDS: Round = 72;
+/// Members. A set of more members takes over 64 bytes, and a total has a set for each body.
+const LARGE_FLEET_ABOVE: usize = 512;
 
 #[derive(Clone)]
 pub struct View<P> {
@@ -239,6 +241,13 @@ impl<P> View<P> {
 
     pub fn voters(&self) -> &MemberSet {
         &self.voters
+    }
+
+    /// Whether a round's totals take several packets in bad weather. Such a fleet asks for round
+    /// blocks, sends them again and checks them more sparingly, or the repairs would slow its
+    /// rounds, and slow rounds need more repairs. See journal/design/a-fade-among-two-thousand.md.
+    pub fn is_large(&self) -> bool {
+        self.voters.span() > LARGE_FLEET_ABOVE
     }
 
     pub fn at(&self, round: Round) -> Height {

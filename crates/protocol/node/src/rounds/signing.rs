@@ -58,6 +58,9 @@ const ROUGH_BODIES_MIN: usize = 16;
 const VOTERS_PER_ROUGH_BODY: usize = 24;
 /// A rough round holds back proposal blocks for this many rounds.
 const ROUGH_ROUNDS: Round = 3;
+/// In a large fleet's slower rounds, proposals wait for a candidate block. Each proposal block would
+/// reach only some voters in time, which multiplies a round's bodies and makes elections close.
+const PROPOSING_ROUND_MAX: Duration = Duration::from_millis(2200);
 /// A disk that has stopped is not given more.
 const UNFLUSHED_MAX: usize = 16;
 /// A payload block with nothing in it, in its packet.
@@ -480,6 +483,7 @@ impl Rounds {
             cadence.round_in_reach(now.uptime + cadence.crossing(self.tuning.proposal_block_margin))
         };
         self.tuning.proposal_blocks
+            && !(agreement.view.is_large() && cadence.round_time() > PROPOSING_ROUND_MAX)
             && !self.gossip.is_loner()
             && self.voter.proposal_window.is_open(agreement.frontier())
             && agreement.order.last_head() > 0

@@ -274,3 +274,25 @@ fn liars_can_not_hurry_it_through_rounds_that_take_no_time() {
     let member = Member::new(member("a"), draw("calm 0 5").whole());
     assert_eq!(member.signs().0, PACE);
 }
+
+#[test]
+fn only_a_large_fleets_voter_rounds_its_time_up_to_two_or_four_seconds_when_rounds_are_slow() {
+    let signed_times = |members: usize| {
+        let mut view = View::new(trial::genesis(&vec![1; members]).roster().into(), 0);
+        let time = seconds(7);
+        let first = RoundBlock { height: view.at(0), time, list: None, payload_blocks: [].into() };
+        for author in 0..members as u16 {
+            let signed = aggregate(MemberId(author), &first);
+            view.take_round_blocks(&first, &signed).unwrap();
+        }
+        let voter = Member::new(MemberId(0), view);
+        [1_500, 5_500, 9_500, 61_500].map(|uptime_ms| {
+            match voter.after(Duration::from_millis(uptime_ms)).next_round_block() {
+                Due::Now(round_block) => round_block.time,
+                other => panic!("it does not sign: {other:?}"),
+            }
+        })
+    };
+    assert_eq!(signed_times(512), [9, 13, 17, 69].map(seconds));
+    assert_eq!(signed_times(513), [9, 14, 20, 72].map(seconds));
+}

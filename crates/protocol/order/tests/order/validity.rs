@@ -215,3 +215,13 @@ fn a_roster_vouches_for_no_signature_of_a_later_epoch() {
     roster.epoch = 1;
     assert!(list.signed().clone().check(&crypto(), &roster).is_some());
 }
+
+#[test]
+fn a_large_total_that_counts_its_members_three_times_is_added_to_no_other() {
+    let drawing = draw("a0");
+    let signed = (0..600).map(|it| aggregate(MemberId(it), drawing.round_block("a0")));
+    let once = crypto().add_aggregates(&Vec::from_iter(&Vec::from_iter(signed)));
+    let [twice, thrice] = [2, 3].map(|times| crypto().add_aggregates(&vec![&once; times]));
+    assert_eq!(totals(&crypto(), &[&once, &twice]), std::slice::from_ref(&thrice));
+    assert_eq!(totals(&crypto(), &[&thrice, &once, &once]), [twice, thrice]);
+}

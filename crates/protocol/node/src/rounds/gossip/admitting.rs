@@ -34,6 +34,8 @@ const WIDEN_AFTER: Duration = Duration::from_secs(10);
 const LULL_MEMBERS_MIN: usize = 200;
 /// Below the frontier. Whoever asks about a round further down lacks most of it, and is better sent a total.
 const TERM_ROUNDS: Round = 6;
+/// Between two checks of one round, unless a check completes the round's quorum: about a round trip.
+const CHECK_HOLDS_MAX: u32 = 8;
 /// A winner takes a quorum this many rounds up.
 pub(super) const ELECTION_ROUNDS: Round = 3;
 
@@ -79,9 +81,7 @@ impl Gossip {
             self.reached = (agreement.frontier(), now);
             self.review_loners(&agreement.view);
             let over = agreement.at(agreement.frontier().round.saturating_sub(TERM_ROUNDS));
-            self.rounds
-                .range_mut(floor.min(over)..over)
-                .for_each(|(_, it)| it.aggregates.terms = Vec::new());
+            self.rounds.range_mut(..over).for_each(|(_, it)| it.aggregates.retire());
         }
         if now > self.reached.1.max(self.widened_at) + WIDEN_AFTER
             && self.rounds.values().any(Inbox::is_crowded)
@@ -254,7 +254,10 @@ impl Gossip {
         };
         // It can then only show a fork, and more of its kind tend to follow.
         let idly_at = aggregates.unchecked_since()? + timing.answer() * 4 * patience;
-        let (round, again_at) = (height.round, aggregates.checked_at + timing.hold());
+        // In a large fleet latecomers trickle in for seconds, and each check has whole lines.
+        let holds = if view.is_large() { aggregates.checks.saturating_sub(2) } else { 0 };
+        let again_at = aggregates.checked_at + timing.hold() * holds.clamp(1, CHECK_HOLDS_MAX);
+        let round = height.round;
         let later_at = again_at + timing.hold() * 2 * (dearness - 1);
         if height < view.at(view.floor()) {
             return Some(idly_at);

@@ -5,8 +5,8 @@
 //! needs them. Until then their authors are only *claimed*, which steers waiting and asking and
 //! nothing else.
 
-use std::cell::OnceCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::{OnceCell, RefCell};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +33,26 @@ const TERMS_MAX: usize = 256;
 const TERM_MULTIPLICITY_MAX: usize = 5;
 /// Of those who are heard: the first three, and those who list if they fail.
 const LISTERS_IN_TURN: usize = 6;
+/// Of one round: for its lists, for the whole round, and for a light peer or two.
+const TOTALS_KEPT: usize = 4;
+
+/// A total that is ready to be sent.
+pub(super) struct Proof {
+    pub aggregate: CheckedAggregate,
+    pub bytes: usize,
+}
+
+/// The places of some checked aggregates, and what those add up to.
+type KeptTotals = (Vec<usize>, Arc<[Proof]>);
+
+/// One of the aggregates that a checked total was added up from. It need not hold by itself.
+pub(super) struct Term {
+    pub aggregate: Aggregate,
+    pub signers: MemberSet,
+    pub bytes: usize,
+    /// The message that passes the term on, once a neighbour has been sent it.
+    pub encoded: OnceCell<Option<Vec<u8>>>,
+}
 
 #[derive(Default)]
 pub(super) struct Aggregates {
@@ -43,12 +63,15 @@ pub(super) struct Aggregates {
     /// It peaks at a third of the weight, which neither liars nor a node's own lines amount to.
     pub burst: Burst,
     pub checked_at: Duration,
+    /// How many checks the round has had.
+    pub checks: u32,
     pub unread: Vec<Unread>,
     pub untaken: BTreeMap<Hash, Untaken>,
     /// A total with lines on trust has failed, so no more of those are taken.
     pub is_spoilt: bool,
-    /// What the checked totals were added up from, each with its signers and its length. A term need not hold by itself.
-    pub terms: Vec<(Aggregate, MemberSet, usize)>,
+    pub terms: Vec<Term>,
+    /// The signers and the length of each of the checked aggregates, once a want has needed them.
+    offers: RefCell<Vec<(MemberSet, usize)>>,
     /// How many voters the round has, once an aggregate has come.
     voters: usize,
     unchecked: Vec<Arrival>,
@@ -59,6 +82,8 @@ pub(super) struct Aggregates {
     bodies: BTreeMap<Hash, RoundBlock>,
     /// What the first of them to cite each place meant by it.
     cited: BTreeMap<Place, Hash>,
+    /// What neighbours were last sent, newest first. Many neighbours ask for the same totals.
+    totals: RefCell<VecDeque<KeptTotals>>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -193,7 +218,8 @@ impl Aggregates {
     }
 
     fn count_claims(&mut self) {
-        let all = self.unchecked.iter().fold(MemberSet::new(), |all, it| all.union(&it.signers));
+        let mut all = MemberSet::new();
+        self.unchecked.iter().for_each(|it| all.insert_all(&it.signers));
         self.claimed = all.difference(&self.loners).union(self.signatures.authors());
     }
 
@@ -290,19 +316,22 @@ impl Aggregates {
     ) -> Vec<Source> {
         let culprits = Vec::from_iter(false_at.into_iter().map(|at| chosen[at].source));
         self.is_spoilt |= culprits.iter().any(|it| it.way == Way::OnTrust);
+        self.checks += 1;
         totals.into_iter().for_each(|total| self.add_checked(total, news));
         if culprits.is_empty() && chosen.len() > 1 {
             news.terms.extend(chosen.iter().map(|arrival| arrival.aggregate.clone()));
-            // A relay answers for an aggregate that lists nobody else, even on trust. And totals
-            // that count members many times may add up to more than an aggregate may, which would
-            // pass for a forgery.
+            // A relay answers for an aggregate that lists nobody else, even on trust. And a total
+            // that counts members many times is too long to be worth passing on as a term.
             let is_fit = |it: &&Arrival| {
                 let mut layers = it.aggregate.parts.chunk_by(|one, other| one.0 == other.0);
                 it.signers.len() > 1 && layers.all(|it| it.len() <= TERM_MULTIPLICITY_MAX)
             };
             let lines = chosen.iter().filter(is_fit);
-            let lines = lines.map(|it| {
-                (it.aggregate.clone(), it.signers.clone(), codec::encoded_len(&it.aggregate))
+            let lines = lines.map(|it| Term {
+                aggregate: it.aggregate.clone(),
+                signers: it.signers.clone(),
+                bytes: codec::encoded_len(&it.aggregate),
+                encoded: OnceCell::new(),
             });
             self.terms.extend(lines.take(TERMS_MAX.saturating_sub(self.terms.len())));
         }
@@ -416,33 +445,61 @@ impl Aggregates {
     }
 
     /// As few aggregates as forks allow, which list those of `round_blocks` that are here.
-    pub fn proofs(&self, round_blocks: &Parents, crypto: &Crypto) -> Vec<CheckedAggregate> {
+    pub fn proofs(&self, round_blocks: &Parents, crypto: &Crypto) -> Arc<[Proof]> {
+        let (chosen, mut kept) = (self.cover(round_blocks), self.totals.borrow_mut());
+        if let Some((_, proofs)) = kept.iter().find(|it| it.0 == chosen) {
+            return proofs.clone();
+        }
+        let aggregates =
+            Vec::from_iter(chosen.iter().map(|&at| &*self.signatures.aggregates()[at]));
+        let proof = |aggregate| Proof { bytes: codec::encoded_len(&aggregate), aggregate };
+        let proofs = Arc::from_iter(totals(crypto, &aggregates).into_iter().map(proof));
+        kept.truncate(TOTALS_KEPT - 1);
+        kept.push_front((chosen, proofs.clone()));
+        proofs
+    }
+
+    /// The places of a few checked aggregates that list those of `round_blocks` that are here, in
+    /// order.
+    fn cover(&self, round_blocks: &Parents) -> Vec<usize> {
         let mut left = BTreeMap::from_iter(round_blocks.0.iter().cloned());
-        let (aggregates, mut proofs) = (self.signatures.aggregates(), Vec::new());
+        let (aggregates, mut places) = (self.signatures.aggregates(), Vec::new());
         // A pass proves one round block of each author, so only forks take a second.
-        loop {
+        while !left.is_empty() {
             let offer = |aggregate: &Arc<CheckedAggregate>| {
-                let proven = aggregate
-                    .parts
-                    .iter()
-                    .filter_map(|(hash, it)| Some(left.get(hash)?.intersection(it)));
-                (
-                    proven.fold(MemberSet::new(), |all, it| all.union(&it)),
-                    AGGREGATE_COST + aggregate.parts.len(),
-                )
+                let mut proven = MemberSet::new();
+                for (hash, signers) in &aggregate.parts {
+                    left.get(hash).inspect(|it| proven.insert_all(&it.intersection(signers)));
+                }
+                (proven, AGGREGATE_COST + aggregate.parts.len())
             };
-            let authors = left.values().fold(MemberSet::new(), |all, it| all.union(it));
+            let mut authors = MemberSet::new();
+            left.values().for_each(|it| authors.insert_all(it));
             let chosen = checking::cover(authors, &Vec::from_iter(aggregates.iter().map(offer)));
             if chosen.is_empty() {
-                return totals(crypto, &proofs);
+                break;
             }
-            for aggregate in chosen.into_iter().map(|at| &*aggregates[at]) {
-                for (hash, signers) in &aggregate.parts {
-                    left.entry(*hash).and_modify(|left| *left = left.difference(signers));
-                }
-                proofs.push(aggregate);
+            for (hash, signers) in chosen.iter().flat_map(|&at| &aggregates[at].parts) {
+                left.entry(*hash).and_modify(|left| *left = left.difference(signers));
             }
+            left.retain(|_, it| !it.is_empty());
+            places.extend(chosen);
         }
+        places.sort_unstable();
+        places
+    }
+
+    /// Drops what only quickens the answers about a live round.
+    pub fn retire(&mut self) {
+        (self.terms, self.totals, self.offers) = Default::default();
+    }
+
+    /// The signers and the length of each checked aggregate.
+    pub fn offers(&self) -> Vec<(MemberSet, usize)> {
+        let mut offers = self.offers.borrow_mut();
+        let new = &self.signatures.aggregates()[offers.len()..];
+        offers.extend(new.iter().map(|it| (it.signers(), codec::encoded_len(it))));
+        offers.clone()
     }
 
     /// Roughly what it takes to hold all that a neighbour has sent and is unchecked.
@@ -464,16 +521,18 @@ impl Aggregates {
 
     /// For a round that no view will take more of. It can still be served, and show a late fork.
     pub fn close(&mut self) {
-        (self.unread, self.untaken, self.cited, self.terms) = Default::default();
+        (self.unread, self.untaken, self.cited) = Default::default();
+        self.retire();
     }
 
     pub fn forget_bodies(&mut self) {
         self.bodies = BTreeMap::new();
+        self.retire();
     }
 }
 
 /// So many bodies double the cost of a check.
-pub(super) fn bodies_max(voters: usize) -> usize {
+fn bodies_max(voters: usize) -> usize {
     BODIES_PER_CHECK.max(voters / KEYS_PER_BODY)
 }
 

@@ -7,14 +7,15 @@ use tidewatch_order::{
     Checked, Citation, List, PAYLOAD_BLOCK_REACH, Parents, Role, RoundBlock, Signed, Slot, View,
 };
 
-use super::aggregates::{Aggregates, is_fanciful};
+use super::aggregates::{Aggregates, Proof, is_fanciful};
 use super::checking::cover;
 use super::receiving::AGGREGATES_MAX;
 use crate::rounds::message::{Place, RoundBlocks, Solo, Spelling, Wanted};
+use crate::wire::Message;
 use crate::{DATAGRAM_BYTES_MAX, Events, MESSAGE_BYTES_MAX, Payload};
 
 /// An answer ends with the first event that takes it past this. The rest is asked for again.
-const ANSWER_BYTES: usize = MESSAGE_BYTES_MAX / 8;
+pub(super) const ANSWER_BYTES: usize = MESSAGE_BYTES_MAX / 8;
 /// Of the lists of a round that may yet be cited.
 const UNCITED_LISTS_MAX: usize = 3;
 
@@ -51,10 +52,12 @@ impl Held<'_> {
             Wanted::Round => answer.add_round(),
             Wanted::Proposals(..) => {}
         }
-        // Whoever lacks a list is likely to lack some of what it names.
+        // Whoever lacks a list is likely to lack some of what it names. But a large fleet's total is
+        // so long that the list would wait behind other traffic.
         if let (Wanted::Event(..) | Wanted::AnyList, [(list, _)]) =
             (wanted, &answer.events.lists[..])
             && self.aggregates.is_dear()
+            && !view.is_large()
         {
             answer.add_round_blocks(&self.round_blocks_of(&list.event.members));
         }
@@ -64,7 +67,9 @@ impl Held<'_> {
     /// One round block of each of `authors` that has one here.
     pub fn round_blocks_of(&self, authors: &MemberSet) -> Parents {
         let mut left = authors.clone();
-        let round_blocks = self.view.round_blocks(self.round).map(|(hash, _, signers)| {
+        let round_blocks =
+            self.view.round_blocks(self.round).filter(|it| it.2.overlap(authors) > 0);
+        let round_blocks = round_blocks.map(|(hash, _, signers)| {
             let signers = signers.intersection(&left);
             left = left.difference(&signers);
             (hash, signers)
@@ -77,32 +82,33 @@ impl Held<'_> {
         self.aggregates
             .proofs(round_blocks, self.crypto)
             .iter()
-            .filter_map(|aggregate| self.pack(aggregate))
+            .filter_map(|it| self.pack(&it.aggregate))
             .collect()
     }
 
-    /// Lines on trust that list all of `authors` who are here, if a total would take over a packet and they are shorter.
+    /// Lines on trust that list all of `authors` who are here, as encoded messages, if a total would
+    /// take over a packet and the lines are shorter.
     /// A total that is passed on is added to others, and soon counts each member many times.
-    pub fn lines(&self, authors: &MemberSet) -> Option<Vec<RoundBlocks>> {
+    pub fn lines(&self, authors: &MemberSet) -> Option<Vec<Vec<u8>>> {
         let wanted = authors.intersection(self.view.authors(self.round));
         let (terms, checked) = (&self.aggregates.terms, self.aggregates.signatures.aggregates());
-        let totals =
-            Vec::from_iter(checked.iter().map(|it| (it.signers(), codec::encoded_len(it))));
+        let totals = self.aggregates.offers();
         let total_bytes: usize =
             cover(wanted.clone(), &totals).iter().map(|&at| totals[at].1).sum();
         if total_bytes <= DATAGRAM_BYTES_MAX {
             return None;
         }
-        let lines = terms.iter().map(|(_, signers, bytes)| (signers.clone(), *bytes));
+        let lines = terms.iter().map(|it| (it.signers.clone(), it.bytes));
         let offers = Vec::from_iter(lines.chain(totals));
         let chosen = cover(wanted, &offers);
+        let encode = |aggregate: &Aggregate, is_on_trust| {
+            let mut line = self.pack_with(aggregate, |hash| self.aggregates.body(hash))?;
+            line.is_on_trust = is_on_trust;
+            Some(codec::encode(&Message::RoundBlocks(line)))
+        };
         let pack = |&at: &usize| match terms.get(at) {
-            Some((term, ..)) => {
-                let mut line = self.pack_with(term, |hash| self.aggregates.body(hash))?;
-                line.is_on_trust = true;
-                Some(line)
-            }
-            None => self.pack(&checked[at - terms.len()]),
+            Some(term) => term.encoded.get_or_init(|| encode(&term.aggregate, true)).clone(),
+            None => encode(&checked[at - terms.len()], false),
         };
         let is_shorter = chosen.iter().map(|&at| offers[at].1).sum::<usize>() < total_bytes;
         is_shorter.then(|| chosen.iter().map(pack).collect())?
@@ -199,11 +205,15 @@ impl Answer<'_> {
         let Held { aggregates, crypto, .. } = *self.held;
         let mut given = BTreeSet::from_iter(self.events.round_blocks.iter().map(RoundBlock::hash));
         let wanted = BTreeSet::from_iter(round_blocks.0.iter().map(|(hash, _)| hash));
-        let mut proofs = aggregates.proofs(round_blocks, crypto);
-        proofs.retain(|it| !self.events.aggregates.contains(it));
-        for aggregate in proofs.into_iter().take(AGGREGATES_MAX - self.events.aggregates.len()) {
+        let proofs = aggregates.proofs(round_blocks, crypto);
+        let new = Vec::from_iter(
+            proofs.iter().filter(|it| !self.events.aggregates.contains(&it.aggregate)),
+        );
+        for Proof { aggregate, bytes } in
+            new.into_iter().take(AGGREGATES_MAX - self.events.aggregates.len())
+        {
             if given.len() + aggregate.parts.len() > 2 * Events::ROUND_BLOCKS_MAX
-                || !self.spend(codec::encoded_len(&aggregate))
+                || !self.spend(*bytes)
             {
                 break;
             }
@@ -214,7 +224,7 @@ impl Answer<'_> {
                 wanted.contains(hash) || !self.held.is_fanciful(round_block)
             });
             self.events.round_blocks.extend(bodies.map(|(_, round_block)| round_block.clone()));
-            self.events.aggregates.push(aggregate.into_inner());
+            self.events.aggregates.push(Aggregate::clone(aggregate));
         }
     }
 

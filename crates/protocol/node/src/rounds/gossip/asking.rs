@@ -15,6 +15,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use tidewatch_fleet::{Height, MemberId, MemberSet};
 
 use super::Surroundings;
+use super::answers::ANSWER_BYTES;
 use super::needs::{Need, Why};
 
 /// A member that is short swaps totals with so many. In a torn grid they are short too, of other lines.
@@ -25,6 +26,8 @@ const ASKED_AT_ONCE: usize = 2;
 const ASKS_PER_DOUBLING: u32 = 3;
 /// After so many askings with no answer at all, it asks for whole rounds without waiting.
 const IN_VAIN_MAX: u32 = 12;
+/// A large fleet's whole round would fill a faded link, so it is asked for only with this asking.
+const LARGE_ROUND_AFTER_ASKS: u32 = 5;
 const WAIT_MAX: Duration = Duration::from_secs(12);
 /// Liars can make hundreds of needs, and the link must still carry the round.
 const WANTS_PER_TICK_MAX: usize = 24;
@@ -34,11 +37,19 @@ const ANSWER_WAIT: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(super) struct Asking {
     asked: BTreeMap<(Height, Why), Asked>,
-    /// How many answers each neighbour may still send for a round, and until when.
-    awaited: BTreeMap<(Height, MemberId), (u32, Duration)>,
+    awaited: BTreeMap<(Height, MemberId), Awaited>,
     /// On how many ticks it has asked since a want was last answered by itself. Many wants at once count as
     /// one, since none has had time to be answered.
     in_vain: u32,
+}
+
+/// What a neighbour may still send in answer to the wants for one round.
+#[derive(Default)]
+struct Awaited {
+    answers: u32,
+    /// An answer may come as many lines, each of which looks like a push.
+    line_bytes: usize,
+    until: Duration,
 }
 
 #[derive(Default)]
@@ -61,8 +72,22 @@ pub(super) struct Question {
 impl Asking {
     /// Says whether an answer was awaited.
     pub fn answered(&mut self, peer: MemberId, height: Height) -> bool {
-        let awaited = self.awaited.get_mut(&(height, peer)).filter(|(count, _)| *count > 0);
-        awaited.map(|(count, _)| *count -= 1).is_some()
+        let awaited = self.awaited.get_mut(&(height, peer)).filter(|it| it.answers > 0);
+        awaited.map(|it| it.answers -= 1).is_some()
+    }
+
+    /// Counts a line of round blocks as part of an answer, if the answers that are awaited have
+    /// room for it.
+    pub fn take_line(&mut self, peer: MemberId, height: Height, bytes: usize) -> bool {
+        let awaited = self.awaited.get_mut(&(height, peer)).filter(|it| it.line_bytes >= bytes);
+        awaited.map(|it| it.line_bytes -= bytes).is_some()
+    }
+
+    pub fn await_answer(&mut self, now: Duration, peer: MemberId, height: Height) {
+        let awaited = self.awaited.entry((height, peer)).or_default();
+        // A want for round blocks may be answered again, when its round has a quorum there.
+        (awaited.answers, awaited.until) = (awaited.answers + 2, now + ANSWER_WAIT);
+        awaited.line_bytes += ANSWER_BYTES;
     }
 
     pub fn awaits(&self, peer: MemberId, height: Height) -> bool {
@@ -87,7 +112,7 @@ impl Asking {
         around: &Surroundings,
         rng: &mut impl Rng,
     ) -> Vec<Question> {
-        self.awaited.retain(|_, &mut (count, until)| count > 0 && now < until);
+        self.awaited.retain(|_, it| it.answers > 0 && now < it.until);
         self.asked.retain(|&(height, _), it| height >= floor && now < it.again_at + ANSWER_WAIT);
         needs.retain(|need| now >= need.due_at);
         needs.sort_by_key(|need| {
@@ -113,7 +138,9 @@ impl Asking {
                 continue;
             }
             let peers = asked.choose(&need, around, rng);
-            let wait = around.timing.answer() * (1 << (asked.count / ASKS_PER_DOUBLING).min(8));
+            let doublings =
+                if need.is_bulky() { asked.count + 1 } else { asked.count / ASKS_PER_DOUBLING };
+            let wait = around.timing.answer() * (1 << doublings.min(8));
             (asked.count, asked.again_at) = (asked.count + 1, now + wait.min(WAIT_MAX));
             room = room.saturating_sub(peers.len());
             // Its author may be dark.
@@ -121,16 +148,16 @@ impl Asking {
             has_asked |= !is_optional && !may_not_exist;
             let is_failing = match asked.count {
                 _ if may_not_exist => false,
+                ..LARGE_ROUND_AFTER_ASKS if need.is_of_large_fleet => false,
                 1 => self.in_vain > IN_VAIN_MAX && !is_optional && !around.is_lean,
                 count => count > 2 && (count - 1).is_power_of_two(),
             };
             let whole = is_failing.then(|| asked.choose_for_round(&need, around, rng)).flatten();
+            let is_first = asked.count == 1;
             for peer in peers.iter().copied().chain(whole) {
-                let (count, until) = self.awaited.entry((need.height, peer)).or_default();
-                // A want for round blocks may be answered again, when its round has a quorum there.
-                (*count, *until) = (*count + 2, now + ANSWER_WAIT);
+                self.await_answer(now, peer, need.height);
             }
-            questions.push(Question { need, peers, is_first: asked.count == 1, whole });
+            questions.push(Question { need, peers, is_first, whole });
         }
         self.in_vain = self.in_vain.saturating_add(has_asked.into());
         questions
@@ -161,7 +188,7 @@ impl Asked {
         let count = match need.why {
             _ if around.is_lean || self.count > 3 * ASKS_PER_DOUBLING => 1,
             Why::Idle(..) => 1,
-            Why::Short if self.count == 0 => {
+            Why::Short if self.count == 0 && !need.is_bulky() => {
                 SWAP_PARTNERS.min(neighbours.len() / 4).max(ASKED_AT_ONCE)
             }
             _ => ASKED_AT_ONCE,

@@ -1,6 +1,7 @@
 //! Checking many aggregates for the price of one, and choosing the few that say everything.
 
 use tidewatch_fleet::{Aggregate, CheckedAggregate, Crypto, MemberSet, Roster};
+use tidewatch_order::addable;
 
 /// Aggregates of one purpose and height that are to be checked.
 pub(super) struct Batch<'a> {
@@ -37,8 +38,12 @@ impl<'a> Batch<'a> {
         while let Some(mut group) = groups.pop() {
             match crypto.check_aggregates(self.roster, &self.at(&group)) {
                 Some(total) => verdicts.totals.push(total),
+                // Honest aggregates can add up to too long a total, which is no sign of a forger.
+                None if group.len() > 1 && !Aggregate::fit_in_one(&self.at(&group)) => {
+                    groups.extend([group.split_off(group.len() / 2), group])
+                }
                 None if group.iter().all(is_suspect) => verdicts.false_at.push(group[0]),
-                // The others may be false too, or only count a member too often between them.
+                // The others may be false too.
                 None if group.iter().any(is_suspect) => {
                     let (suspects, others) = group.into_iter().partition(is_suspect);
                     groups.extend([suspects, others]);
@@ -54,8 +59,7 @@ impl<'a> Batch<'a> {
 /// The verdicts on each batch, in as few totals as forks allow. It takes one check if all the
 /// aggregates hold. A false one costs that check, and then each batch is sifted by itself.
 pub(super) fn check(crypto: &Crypto, batches: &[Batch]) -> Vec<Verdicts> {
-    let grouped =
-        Vec::from_iter(batches.iter().map(|it| (it, Aggregate::agreeing(&it.aggregates))));
+    let grouped = Vec::from_iter(batches.iter().map(|it| (it, addable(&it.aggregates))));
     let all = grouped
         .iter()
         .flat_map(|(it, groups)| groups.iter().rev().map(|group| (it.roster, it.at(group))));
@@ -112,6 +116,17 @@ mod tests {
         assert_eq!(crypto.take_work().bls_checks, 1);
         aggregates[4].parts[0].0 = Hash([1; 32]);
         assert_eq!(judged(&aggregates), [(7, vec![]), (6, vec![4])]);
+    }
+
+    #[test]
+    fn lines_on_trust_that_add_up_to_too_long_a_total_all_hold_and_blame_nobody() {
+        let (roster, crypto) = (trial::genesis(&[1; 2]).roster(), Crypto::simulated(Hash::ZERO));
+        let (key, height) = (trial::member_key(0), Height::default());
+        let own = crypto.sign_aggregate(&key, MemberId(0), Purpose::Event, height, Hash::ZERO);
+        let lines = vec![own.into_inner(); Aggregate::MULTIPLICITY_MAX + 1];
+        let batch = Batch { suspects: (0..lines.len()).collect(), ..Batch::of(&roster, &lines) };
+        let verdicts = check(&crypto, &[batch]).remove(0);
+        assert_eq!((verdicts.totals.len(), verdicts.false_at), (2, vec![]));
     }
 
     #[test]

@@ -17,7 +17,7 @@ use tidewatch_fleet::{Height, MemberSet};
 use tidewatch_order::{Signatures, Unfit, View};
 
 use super::admitting::ELECTION_ROUNDS;
-use super::aggregates::{BODIES_PER_CHECK, bodies_max, has_honest_member};
+use super::aggregates::{BODIES_PER_CHECK, has_honest_member};
 use super::{Gossip, Inbox};
 use crate::Payload;
 
@@ -27,16 +27,20 @@ const RARE_ONE_IN: usize = 100;
 /// they have brought many bodies in the last few rounds, or are so large a pack as to sway an election.
 const JUDGED_ROUNDS: usize = 6;
 const PACK_ONE_IN: usize = 6;
+/// In a large fleet. With a third of 2,000 links faded, up to one voter in seven shunned a candidate
+/// block, and a round had a body for every 35 voters.
+const SHUNNERS_ONE_IN: usize = 5;
+const VOTERS_PER_HARMFUL_BODY: usize = 12;
 /// Longer than it takes to check what was set aside.
 const REMEMBERED_ROUNDS: usize = 32;
 
 /// Those of whose last four round blocks at least one was odd, at least two, and so on. `rounds`
-/// are newest first.
+/// are newest first, and a body is rare if it has no more than `signers_max` signers.
 fn alone_in<'a>(
     rounds: impl Iterator<Item = (Height, &'a Signatures)>,
+    signers_max: usize,
     view: &View<Payload>,
 ) -> [MemberSet; 4] {
-    let signers_max = view.voters().len().div_ceil(RARE_ONE_IN);
     let (mut seen, mut alone) = <([MemberSet; 4], [MemberSet; 4])>::default();
     for (height, round) in rounds {
         let mut odd = view.shunners(height);
@@ -74,16 +78,25 @@ impl Gossip {
     pub(super) fn review_loners(&mut self, view: &View<Payload>) {
         let frontier = view.frontier();
         let recent = self.rounds.range(..view.at(frontier)).rev().take(REMEMBERED_ROUNDS);
+        let recent = recent.map(|(&height, inbox)| (height, &inbox.aggregates.signatures));
+        let voters = view.voters().len();
         let [_, twice, thrice, always] =
-            alone_in(recent.map(|(&height, inbox)| (height, &inbox.aggregates.signatures)), view);
+            alone_in(recent.clone(), voters.div_ceil(RARE_ONE_IN), view);
         // Honest members are sometimes alone too, and the rest should be a quorum.
         let loners =
             [twice, thrice].into_iter().find(|it| !has_honest_member(it, view)).unwrap_or(always);
+        // In a large fleet a fade alone gives a quarter of the members rare bodies. The quorum needs
+        // those members, so only shunners count as a pack there, and the bar for bodies is higher.
+        let (is_pack, bodies_max) = match view.is_large() {
+            true => {
+                let shunners = alone_in(recent.clone(), 0, view)[1].len();
+                (shunners * SHUNNERS_ONE_IN >= voters, voters / VOTERS_PER_HARMFUL_BODY)
+            }
+            false => (loners.len() * PACK_ONE_IN >= voters, BODIES_PER_CHECK),
+        };
+        let mut last = recent.take(JUDGED_ROUNDS);
+        let do_harm = is_pack || last.any(|(_, it)| it.parts().count() >= bodies_max);
         // Any more than half are the weather's doing, and every round would need them.
-        let voters = view.voters().len();
-        let mut last = self.rounds.range(..view.at(frontier)).rev().take(JUDGED_ROUNDS);
-        let do_harm = loners.len() * PACK_ONE_IN >= voters
-            || last.any(|(_, it)| it.aggregates.signatures.parts().count() >= bodies_max(voters));
         let are_many = do_harm && (BODIES_PER_CHECK..voters / 2).contains(&loners.len());
         self.loners = if are_many { loners } else { MemberSet::new() };
         for round in (frontier..=frontier + 1).filter(|_| are_many) {

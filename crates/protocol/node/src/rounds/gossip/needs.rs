@@ -23,8 +23,6 @@ const STRAYS_MAX: usize = 2;
 /// Of the branches that a list names, in one want. A false spelling can name one for every member.
 const BRANCHES_ASKED_MAX: usize = 64;
 
-/// Of a list that names more round blocks than this, only those that have not come are asked for.
-const LONG_LIST: usize = 512;
 /// An aggregate that lacks more is from before pushes began, and its round is fetched whole in any
 /// case.
 const HOLES_MAX: usize = 2;
@@ -42,6 +40,14 @@ pub(super) struct Need {
     pub holders: MemberSet,
     /// Until then it may be on its way.
     pub due_at: Duration,
+    pub is_of_large_fleet: bool,
+}
+
+impl Need {
+    /// Whether the answer takes many packets. Few neighbours are then asked, and seldom.
+    pub fn is_bulky(&self) -> bool {
+        self.is_of_large_fleet && matches!(self.wanted, Wanted::RoundBlocks(_) | Wanted::AllOf(_))
+    }
 }
 
 /// It tells one need of a round from another.
@@ -207,7 +213,7 @@ impl Gossip {
     /// For a node that is behind: the lists and payload blocks that the fleet's last rounds cite,
     /// and that pushes have missed. For want of one it could read no aggregate of that round, and
     /// would later fetch it whole.
-    pub(super) fn holes_in_pushes(&self) -> Vec<Need> {
+    pub(super) fn holes_in_pushes(&self, is_of_large_fleet: bool) -> Vec<Need> {
         let lowest = Height { round: self.fleet.round.saturating_sub(2), ..self.fleet };
         let mut holes = BTreeMap::<(Height, Place), MemberSet>::new();
         for (&height, inbox) in self.rounds.range(lowest..=self.fleet) {
@@ -220,7 +226,7 @@ impl Gossip {
         }
         let need = |((height, place), holders)| {
             let (why, wanted) = (Why::Idle(place, None), Wanted::Event(place, None));
-            Need { height, why, wanted, holders, due_at: Duration::ZERO }
+            Need { height, why, wanted, holders, due_at: Duration::ZERO, is_of_large_fleet }
         };
         holes.into_iter().map(need).collect()
     }
@@ -235,7 +241,8 @@ impl Survey<'_> {
         due_at: Duration,
     ) {
         if wanted != Wanted::RoundBlocks(MemberSet::new()) {
-            self.needs.push(Need { height: self.view.at(round), why, wanted, holders, due_at });
+            let (height, is_of_large_fleet) = (self.view.at(round), self.view.is_large());
+            self.needs.push(Need { height, why, wanted, holders, due_at, is_of_large_fleet });
         }
     }
 
@@ -375,13 +382,19 @@ impl Survey<'_> {
             // They are here, and wait for the next check.
             let are_riding = members.is_subset(&aggregates.claimed)
                 && !members.is_subset(aggregates.signatures.authors());
-            let wait = if are_riding { 3 } else { u32::from(members.is_subset(&coming)) };
+            let is_large = self.view.is_large() && !aggregates.is_spoilt;
+            // In a large fleet, checked round blocks that are not fit nearly always wait for a list.
+            let are_checked = is_large && members.is_subset(aggregates.signatures.authors());
+            let wait =
+                if are_riding || are_checked { 3 } else { u32::from(members.is_subset(&coming)) };
             let wait = self.timing.answer() * wait;
             coming = coming.union(members);
-            // One total is the cheapest to check, but among so many members it is kilobytes long.
-            let missing = members.difference(&aggregates.claimed);
-            let is_whole = members.len() <= LONG_LIST || missing.is_empty() || aggregates.is_spoilt;
-            let wanted = Wanted::AllOf(if is_whole { members.clone() } else { missing });
+            // One total is the cheapest to check, but in a large fleet it is kilobytes long.
+            let wanted = Wanted::AllOf(match members.difference(&aggregates.claimed) {
+                _ if !is_large => members.clone(),
+                missing if missing.is_empty() => members.difference(self.view.authors(round)),
+                missing => missing,
+            });
             let need = (Why::Listed(hash), wanted);
             self.need(round, need, holders, due_at + wait);
         }

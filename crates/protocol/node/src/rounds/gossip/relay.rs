@@ -50,6 +50,8 @@ struct Gathering {
     sent: Option<CheckedAggregate>,
     /// An aggregate has gone since the peak, so whoever comes now is a latecomer.
     has_left: bool,
+    /// How often the line has gone again, with latecomers.
+    repeats: u32,
 }
 
 /// How soon a round's latecomers should leave, if no later aggregate takes them along.
@@ -61,6 +63,9 @@ pub(super) enum Haste {
     Some,
     /// It is waiting for them, or a list is.
     Full,
+    /// The same in a large fleet, where a line has many latecomers and goes whole to many
+    /// subscribers each time. The relay waits twice as long before each repeat.
+    Easing,
 }
 
 /// What a relay is to send.
@@ -161,6 +166,7 @@ impl Relay {
             if !is_due {
                 continue;
             }
+            round.repeats += u32::from(round.has_left);
             round.has_left = round.burst.ends_at(Duration::ZERO, timing).is_some();
             if may_trust && round.pass_on_trust(crypto, &mut aggregated) {
                 continue;
@@ -222,11 +228,12 @@ impl Gathering {
             (Some(silent_at), _) if !self.has_left => silent_at,
             (None, _) | (_, Haste::Some) => since + timing.round_trip(),
             // Light peers come a round trip after the rest, and nobody else is to be waited for.
-            (_, Haste::Full)
+            (_, Haste::Full | Haste::Easing)
                 if !self.sponsors.is_empty() && self.expected.is_subset(&self.heard()) =>
             {
                 since
             }
+            (_, Haste::Easing) => since + timing.hold() * (1 << self.repeats.min(4)),
             (_, Haste::Full) => since + timing.hold(),
             (_, Haste::None) => since + timing.answer() * 4,
         }
@@ -380,6 +387,19 @@ mod tests {
             rig.hear(0..LINE, at(1));
             assert_eq!([first, sizes(&rig.aggregate(Duration::ZERO))].concat(), [(0, 9), (1, 9)]);
         }
+    }
+
+    #[test]
+    fn a_large_fleets_relay_waits_twice_as_long_before_each_repeat_of_its_line() {
+        let mut rig = Rig { haste: Haste::Easing, ..Rig::new() };
+        rig.hear(3..LINE, at(0));
+        rig.aggregate(LATER);
+        let waits_ms = [0, 1, 2].map(|latecomer| {
+            rig.hear([latecomer], at(0));
+            let step = Duration::from_millis(10);
+            (1..).find(|_| !sizes(&rig.aggregate(step)).is_empty()).unwrap() * 10
+        });
+        assert_eq!(waits_ms, [80, 150, 290]);
     }
 
     #[test]

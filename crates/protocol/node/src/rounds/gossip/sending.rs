@@ -272,7 +272,7 @@ impl Gossip {
         };
         if is_open && is_missed() || (is_last || height == agreement.frontier()) && feeds_a_lister()
         {
-            Haste::Full
+            if view.is_large() { Haste::Easing } else { Haste::Full }
         } else if is_open {
             Haste::Some
         } else {
@@ -474,7 +474,7 @@ impl Gossip {
             needs.retain(|need| need.height < first);
         }
         if around.is_behind && !self.is_light_peer() {
-            needs.extend(self.holes_in_pushes());
+            needs.extend(self.holes_in_pushes(agreement.view.is_large()));
         }
         if !post.has_room(Class::Decisions) {
             if around.is_lean {

@@ -60,14 +60,14 @@ impl Server {
                 _ => 0,
             };
         let wants = self.wants.entry(peer).or_default();
-        wants.retain(|standing| standing.want != want);
+        let earlier = wants.iter().position(|it| it.want == want).and_then(|at| wants.remove(at));
         wants.push_back(Standing {
             want,
             bytes,
             since: now,
             seen: None,
             is_half_answered: false,
-            is_heavy: false,
+            is_heavy: earlier.is_some_and(|it| it.is_heavy),
         });
         while wants.len() > WANTS_MAX
             || wants.iter().map(|it| it.bytes).sum::<usize>() > WANTS_BYTES_MAX
@@ -120,6 +120,14 @@ impl Server {
 }
 
 impl Standing {
+    /// Whether an answer would leave a large fleet's asker still short of a quorum. The asker's own
+    /// feeds are then bringing the same latecomers, each with its whole line.
+    fn is_premature(&self, Held { view, round, .. }: Held) -> bool {
+        let Wanted::RoundBlocks(lacked) = &self.want.wanted else { return false };
+        view.is_large()
+            && !view.is_quorum(&view.voters().difference(lacked).union(view.authors(round)))
+    }
+
     /// Says whether it is done with.
     fn answer(
         &mut self,
@@ -134,7 +142,7 @@ impl Standing {
             + view.payload_blocks(round).count();
         let has_room = post.has_room_for(peer, Class::DecisionCatchUp);
         if self.seen == Some(count)
-            || self.is_half_answered && !view.has_quorum(round)
+            || !view.has_quorum(round) && (self.is_half_answered || self.is_premature(held))
             || self.is_heavy && !has_room
             || !post.may_answer(peer, Class::Decisions)
         {
@@ -147,19 +155,16 @@ impl Standing {
             }
             _ => None,
         };
-        let answer = match lines {
-            Some(lines) => Vec::from_iter(lines.into_iter().map(Message::RoundBlocks)),
-            None => {
-                let events = Some(held.answer(&self.want.wanted)).filter(|it| !it.is_empty());
-                Vec::from_iter(events.map(Message::Events))
-            }
-        };
+        let answer = lines.unwrap_or_else(|| {
+            let events = Some(held.answer(&self.want.wanted)).filter(|it| !it.is_empty());
+            Vec::from_iter(events.map(|it| codec::encode(&Message::Events(it))))
+        });
         if answer.is_empty() {
             self.seen = Some(count);
             return false;
         }
         // Or each time that it asked again, another copy would join the queue.
-        self.is_heavy = codec::encoded_len(&answer) > urgent_bytes;
+        self.is_heavy = answer.iter().map(Vec::len).sum::<usize>() > urgent_bytes;
         if self.is_heavy && !has_room {
             return false;
         }
@@ -168,7 +173,7 @@ impl Standing {
             true => Lane::Express,
             false => Lane::Control,
         };
-        answer.iter().for_each(|it| post.answer(peer, lane, it));
+        answer.into_iter().for_each(|it| post.answer_with_events(peer, lane, it));
         let Wanted::RoundBlocks(authors) = &mut self.want.wanted else { return true };
         *authors = authors.difference(view.authors(round));
         (self.seen, self.is_half_answered) = (Some(count), true);
@@ -198,7 +203,7 @@ fn send_round(peer: MemberId, height: Height, held: Option<Held>, post: &mut Pos
     let may_answer = post.may_answer(peer, Class::DecisionCatchUp);
     if may_answer {
         let round = held.map_or_else(|| Events::at(height), |held| held.answer(&Wanted::Round));
-        post.answer(peer, Lane::Bulk, &Message::Round(round));
+        post.answer_with_events(peer, Lane::Bulk, codec::encode(&Message::Round(round)));
     }
     may_answer
 }

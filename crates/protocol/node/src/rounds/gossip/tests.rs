@@ -179,16 +179,56 @@ fn a_few_round_blocks_of_a_large_round_are_answered_with_their_lines_on_trust_an
     let wanted = MemberSet::from_iter([7, 37, 410].map(MemberId));
     let lines = held.lines(&wanted).unwrap();
     let total = held.answer(&crate::wire::Wanted::AllOf(wanted.clone()));
-    assert!(lines.len() == 2 && codec::encoded_len(&lines) * 3 < codec::encoded_len(&total));
+    assert!(lines.len() == 2 && lines.concat().len() * 3 < codec::encoded_len(&total));
 
     let (mut asker, theirs) = (Gossip::new(MemberId(2)), agreement_of(900));
     for line in lines {
+        let Ok(Message::RoundBlocks(line)) = codec::decode(&line) else { panic!("not a line") };
         assert!(line.is_on_trust);
         asker.receive_round_blocks((Duration::ZERO, PEER), line, &theirs.view, &Grid::default());
     }
     asker.check(Duration::ZERO, &[theirs.at(0)], &theirs, &mut Admitted::default());
     assert!(wanted.is_subset(asker.signatures(theirs.at(0)).unwrap().authors()));
     assert!(!asker.is_wary(Duration::ZERO));
+}
+
+#[test]
+fn a_lean_light_peer_takes_one_answer_of_lines_for_no_flood_but_counts_lines_beyond_it() {
+    let (agreement, gossip) = round_of_lines();
+    let held = held(agreement.at(0), &gossip.rounds, &agreement).unwrap();
+    let line = held.lines(&MemberSet::from_iter([MemberId(7)])).unwrap().remove(0);
+    let (message, now) = (codec::decode::<Message>(&line).unwrap(), Duration::from_secs(60));
+    let bytes_until_flooded = |has_asked: bool| {
+        let mut light_peer = Gossip::new(MemberId(2));
+        if has_asked {
+            light_peer.asking.await_answer(now, PEER, agreement.at(0));
+        }
+        let is_taken = |_: &_| !light_peer.is_flooded_by(now, PEER, (&message, line.len()));
+        (0..10_000).take_while(is_taken).count() * line.len()
+    };
+    assert!(bytes_until_flooded(false) <= 12_000);
+    let answered = bytes_until_flooded(true);
+    assert!(answered.abs_diff(answers::ANSWER_BYTES + 12_000) <= 2 * line.len(), "{answered}");
+}
+
+#[test]
+fn a_total_is_added_up_once_for_all_who_ask_and_again_when_more_round_blocks_have_come() {
+    let (mut agreement, mut gossip) = (agreement_of(7), Gossip::new(MemberId(0)));
+    let height = agreement.at(0);
+    let round_block =
+        RoundBlock { height, time: Timestamp(0), list: None, payload_blocks: [].into() };
+    let mut totals_after = |signers: &[u16]| {
+        let (aggregates, news) =
+            (&mut gossip.rounds.entry(height).or_default().aggregates, &mut Admitted::default());
+        signers.iter().for_each(|&it| aggregates.add_checked(signed(it, round_block.hash()), news));
+        aggregates.add_bodies(PEER, &[(round_block.hash(), round_block.clone())]);
+        aggregates.offer(&mut agreement.view, Leave::Unasked, news);
+        let held = held(height, &gossip.rounds, &agreement).unwrap();
+        held.aggregates.proofs(&held.round_blocks_of(held.view.voters()), held.crypto)
+    };
+    let [first, again, later] = [&[0, 1, 2][..], &[], &[3]].map(&mut totals_after);
+    assert!(Arc::ptr_eq(&first, &again));
+    assert_eq!([first, later].map(|it| it[0].aggregate.signers().len()), [3, 4]);
 }
 
 #[test]

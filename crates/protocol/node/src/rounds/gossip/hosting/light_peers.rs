@@ -207,7 +207,7 @@ impl<'a> Serving<'a, '_> {
             self.send_list(round.saturating_sub(2), list)?;
         }
         self.has_room().then_some(())?;
-        for total in totals {
+        for total in totals.iter() {
             let is_known = |place: Place, hash| {
                 !view.forkers().contains(place.author())
                     && place
@@ -215,7 +215,7 @@ impl<'a> Serving<'a, '_> {
                         .is_some_and(|it| self.light_peer.events.contains(&(it, place, hash)))
             };
             if let Some(total) =
-                RoundBlocks::pack(&total, |hash| held.aggregates.body(hash), is_known)
+                RoundBlocks::pack(&total.aggregate, |hash| held.aggregates.body(hash), is_known)
             {
                 self.send(Message::RoundBlocks(total));
             }

@@ -171,6 +171,10 @@ impl Gossip {
         peer: MemberId,
         (push, bytes): (&Message, usize),
     ) -> bool {
+        if matches!(push, Message::RoundBlocks(it) if self.asking.take_line(peer, it.height, bytes))
+        {
+            return false;
+        }
         // One that is unfed may have nobody else to push to, and has the share of a fallback link.
         let share_bytes_s = (self.hosting.down_bits_s / DOWNLINK_ONE_IN / 8).max(1);
         let per_byte = match self.fallback_links.is_fed(now, peer) {
