@@ -82,6 +82,8 @@ pub struct Transport {
     began: Instant,
     /// Links take turns to send first, or the last would always wait behind a round's whole burst.
     first: ConnectionHandle,
+    /// But those with express messages go before them, in the node's order. A vessel's burst takes 130 ms to leave.
+    express: Vec<ConnectionHandle>,
     inputs: Vec<Input>,
     measured: Instant,
     buffer: Vec<u8>,
@@ -123,6 +125,7 @@ impl Transport {
             shapers: Shapers::new(station.caps.iter().copied(), TICK),
             began: Instant::now(),
             first: ConnectionHandle(0),
+            express: Vec::new(),
             inputs: Vec::new(),
             measured: Instant::now(),
             buffer: Vec::new(),
@@ -246,7 +249,8 @@ impl Transport {
 
     /// Queues a message for the next `transmit`. With no link to `peer`, it is dropped.
     pub fn send(&mut self, now: Instant, peer: MemberId, lane: Lane, message: Vec<u8>) {
-        if let Some(link) = self.linked.get(&peer).and_then(|handle| self.links.get_mut(handle))
+        if let Some(&handle) = self.linked.get(&peer)
+            && let Some(link) = self.links.get_mut(&handle)
             && let Stage::Linked(_, lanes) = &mut link.stage
         {
             let message = link.wire.write(Item::Message, message);
@@ -257,6 +261,7 @@ impl Transport {
                 lanes.send(&mut link.connection, lane, message),
             );
             if lane == Lane::Express {
+                self.express.push(handle);
                 link.send_by(now);
             }
         }
@@ -274,18 +279,29 @@ impl Transport {
         let later = self.links.range((Excluded(self.first), Unbounded));
         self.first = later.chain(&self.links).next().map_or(self.first, |(&handle, _)| handle);
         let mut clocks = (now, uptime + began.elapsed());
+        let mut take_turn = |handle, link: &mut Link| {
+            if let Stage::Linked(_, lanes) = &mut link.stage {
+                match lanes.write(&mut link.connection) {
+                    Ok(true) => link.send_by(now),
+                    Ok(false) => {}
+                    Err(breach) => breaches.push((handle, breach)),
+                }
+            }
+            // A report that was dated before a wait for the processor would show a queue.
+            if link.transmit(clocks, &mut self.shapers, &self.sockets, &mut self.buffer) {
+                clocks.1 = uptime + began.elapsed();
+            }
+        };
+        for handle in self.express.drain(..) {
+            if let Some(link) = self.links.get_mut(&handle).filter(|it| !it.has_gone_early) {
+                link.has_gone_early = true;
+                take_turn(handle, link);
+            }
+        }
         for turns in [(Included(self.first), Unbounded), (Unbounded, Excluded(self.first))] {
             for (&handle, link) in self.links.range_mut(turns) {
-                if let Stage::Linked(_, lanes) = &mut link.stage {
-                    match lanes.write(&mut link.connection) {
-                        Ok(true) => link.send_by(now),
-                        Ok(false) => {}
-                        Err(breach) => breaches.push((handle, breach)),
-                    }
-                }
-                // A report that was dated before a wait for the processor would show a queue.
-                if link.transmit(clocks, &mut self.shapers, &self.sockets, &mut self.buffer) {
-                    clocks.1 = uptime + began.elapsed();
+                if !mem::take(&mut link.has_gone_early) {
+                    take_turn(handle, link);
                 }
             }
         }

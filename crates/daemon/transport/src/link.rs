@@ -71,6 +71,8 @@ pub struct Link {
     pub stirred: bool,
     /// It has been given a message in this turn, with no older one waiting for credit.
     pub has_fresh_mail: bool,
+    /// It has had its turn in this tick already, for an express message.
+    pub has_gone_early: bool,
     /// With none waiting. It is less than the size of the buffer.
     datagram_space: usize,
     send_by: Option<Instant>,
@@ -101,6 +103,7 @@ impl Link {
             messages_left: u64::MAX,
             stirred: true,
             has_fresh_mail: false,
+            has_gone_early: false,
             send_by: Some(now),
             timer: None,
             unacknowledged_packets: 0,
