@@ -517,3 +517,37 @@ fn the_node_is_told_of_a_lone_acknowledgement_in_time_to_send_something_with_it(
     // The rest are the shaper's own reports.
     assert!(announced >= 8 && unannounced <= 17, "{announced} and {unannounced}");
 }
+
+#[test]
+fn express_messages_leave_in_the_order_that_the_node_sent_them() {
+    use nix::sys::socket::sockopt::ReceiveTimestamp;
+    use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt};
+
+    let (mut now, [mut a, mut b, mut c, mut d]) = (Instant::now(), [0, 1, 2, 3].map(end));
+    [&b, &c, &d].into_iter().for_each(|other| a.dial(now, other));
+    run(&mut now, 2, &mut [&mut a, &mut b, &mut c, &mut d]);
+    // Bare sockets take the peers' places, since only the kernel's stamps show which packet came first.
+    let sockets = [b, c, d].map(|end| {
+        let address = end.address();
+        drop(end);
+        let bind = |_| std::net::UdpSocket::bind(address).inspect_err(|_| std::thread::sleep(STEP));
+        let socket = (0..1000).map(bind).find_map(Result::ok).expect("the address is free");
+        setsockopt(&socket, ReceiveTimestamp, &true).unwrap();
+        socket
+    });
+    let arrival = |peer: usize| {
+        let (mut packet, mut ancillary) = ([0; 1500], nix::cmsg_space!(nix::sys::time::TimeVal));
+        let socket = std::os::fd::AsRawFd::as_raw_fd(&sockets[peer - 1]);
+        let parts = &mut [io::IoSliceMut::new(&mut packet)];
+        let read = recvmsg::<()>(socket, parts, Some(&mut ancillary), MsgFlags::empty()).unwrap();
+        match read.cmsgs().unwrap().next() {
+            Some(ControlMessageOwned::ScmTimestamp(stamp)) => stamp,
+            other => panic!("the packet has no stamp: {other:?}"),
+        }
+    };
+    for order in [[1, 2, 3], [3, 2, 1], [2, 1, 3], [1, 3, 2]] {
+        order.iter().for_each(|&peer| a.transport.send(now, id(peer), Lane::Express, vec![1]));
+        a.transport.transmit(now);
+        assert!(order.map(arrival).is_sorted(), "{order:?}");
+    }
+}
