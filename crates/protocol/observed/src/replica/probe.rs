@@ -22,7 +22,7 @@ use super::message::{Claimed, Message, Probe, Request, Standing};
 use super::outbox::{Outbox, PACKET_BYTES};
 use super::readiness::Haste;
 use super::store::Store;
-use crate::state::snapshot::Mark;
+use crate::state::snapshot::{Mark, Seal};
 use crate::state::vector::KeyId;
 
 /// Authors to a fingerprint. One that differs costs the marks of all of them.
@@ -136,8 +136,11 @@ impl Replica {
             return;
         }
         // A liar's bloated answer should not stop the next probe for long.
-        self.answer_bytes = bytes.min(self.roster.members.len() * 2 * size_of::<Mark>());
+        let members = self.roster.members.len();
+        self.answer_bytes = bytes.min(members * 2 * size_of::<Mark>());
         if self.readiness.wants_seals() {
+            // A seal follows for each claim, and is five times as long.
+            self.answer_bytes += claimed.len().min(members) * size_of::<Seal>();
             self.awaited.witnesses.insert(peer);
         }
         self.readiness.heard(now.uptime, (peer, standing), &claimed, &self.store);

@@ -120,3 +120,25 @@ fn after_25_000_starts_under_one_key_a_node_asks_for_a_new_one_and_then_takes_wr
     network.write(0, &set(1));
     assert_eq!(network.shown(0, "p001/r"), crate::sure(crate::register(1)));
 }
+
+/// The neighbours give nothing but those answers, so every answer claims every author.
+#[test]
+fn answers_to_a_started_nodes_probes_take_under_a_fifth_of_its_downlink_with_their_seals() {
+    let mut network = Network::ring(96, &Vec::from_iter(1..=15));
+    for author in 1..96 {
+        let key = format!("p{:03}/r", author + 1);
+        network.write(author, &[Update { key, action: Action::Set(Value::Int(1)) }]);
+    }
+    network.settle(|_| true, 30);
+    network.run(5.0);
+    for node in &mut network.nodes[1..] {
+        (node.withholds, node.answers_only_probes) = (true, true);
+    }
+    network.restart_on(0, Disk::default());
+    // Its first few probes leave before any answer has told the size.
+    network.run(3.0);
+    network.nodes[0].arrived.clear();
+    network.run(3.0);
+    let bits_s = network.nodes[0].arrived.values().sum::<usize>() * 8 / 3;
+    assert!((100_000..400_000).contains(&bits_s), "{bits_s} bit/s");
+}
