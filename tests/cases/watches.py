@@ -4,6 +4,7 @@
 python3 tests/cases --programs target/debug watches
 """
 
+import re
 import shutil
 import subprocess
 import sys
@@ -39,6 +40,26 @@ def no_plant_answers_for_a_disk_that_was_lost_under_its_lockout(site):
     again = bool(within(10, lambda: site.is_safe("T042", "p002")))
     holds = lost == (False, False, ["isolation_unknown"], "disk_lost") and again
     return holds, f"with Ada's NOT isolated lost and the plant saying true {lost}, and after a word safe={again}"
+
+
+@case
+def lockouts_prints_the_position_that_a_manual_report_needs_after_a_lost_disk(site):
+    site.found(4, register=True)
+    site.crew_sent("T042", "C3")
+    site.must("isolated", "T042", "--no-longer", *ADA, node="p001")
+    position = site.get("/v1/lockouts/T042", "p001")["lockout"]["retraction"]
+    site.must("isolated", "T042", "--after", position, *edges.SAM, node="p001")
+    site.end("p001")
+    shutil.rmtree(site.dir / "fleet/p001/data")
+    site.start("p001")
+    site.await_live("p001")
+    edges.until("disk_lost", lambda: seen_at(site, "p001")[3] == "disk_lost")
+    printed = site.must("lockouts", "T042", node="p001")
+    if not (after := re.search(r"--after (\d+)", printed)):
+        return False, f"the operator is given no position: {printed!r}"
+    site.must("isolated", "T042", "--after", after[1], node="p001")
+    again = bool(within(10, lambda: site.is_safe("T042", "p002")))
+    return again, f"after a report with the printed {after[0]}, safe={again}"
 
 
 @case

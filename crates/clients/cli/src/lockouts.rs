@@ -145,6 +145,10 @@ pub fn one(situation: Situation) {
     lines.push(said(&isolation_state));
     lines.extend(obstacle.map(|it| it.detail));
     lines.push(if safe_to_board { "It is safe to board." } else { "Do NOT board." }.into());
+    // In the other states that need a new report, the detail gives this position.
+    lines.extend(unknown_since(&isolation_state).and(lockout.retraction).map(|at| {
+        format!("It was last reported NOT isolated at position {at}, so a new report needs --after {at}.")
+    }));
     lines.extend(
         (!without_lock.is_empty())
             .then(|| format!("Of its crew, no lock is on for {}.", without_lock.join(", "))),
