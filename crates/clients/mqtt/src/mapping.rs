@@ -117,7 +117,7 @@ impl Mapping {
     fn pick(&self, key: &str, object: &Value) -> Result<Vec<Said>> {
         let at = |pointer: &str| object.pointer(pointer).filter(|value| !value.is_null());
         let source_time = at(&self.time).map(time).transpose()?;
-        let quality = at(&self.quality).map(quality);
+        let quality = at(&self.quality).or_else(|| in_any_case(object, &self.quality)).map(quality);
         let unit = at(&self.unit).and_then(Value::as_str);
         let (mut said, mut absent) = (Vec::new(), Vec::new());
         for (pointer, key) in self.picks(key) {
@@ -175,6 +175,13 @@ pub fn read(mappings: &[Mapping], topic: &str, payload: &[u8]) -> Result<Vec<Sai
         (insert, remove) => Update { key, insert, remove, ..Update::default() },
     };
     Ok(vec![Said::Update(update)])
+}
+
+/// .NET writes `Quality` for `quality`. To miss that field would show a bad value as a sound one.
+fn in_any_case<'a>(object: &'a Value, pointer: &str) -> Option<&'a Value> {
+    let (parent, name) = pointer.rsplit_once('/')?;
+    let mut fields = object.pointer(parent)?.as_object()?.iter();
+    fields.find(|(it, value)| it.eq_ignore_ascii_case(name) && !value.is_null()).map(|it| it.1)
 }
 
 fn is_no_value(value: &Value) -> bool {
@@ -284,6 +291,14 @@ mod tests {
         ]);
         assert_eq!(all_mapped("wtg/T1", payload), Some(readings));
         assert_eq!(mapped("wtg/T1", r#"{"kw": 900, "ts": "yesterday"}"#), None);
+    }
+
+    #[test]
+    fn a_bad_quality_is_read_whatever_the_case_of_its_field_name() {
+        for name in ["quality", "Quality", "QUALITY"] {
+            let reading = mapped("scada/x", &format!(r#"{{"value": 3, "{name}": "Bad"}}"#));
+            assert_eq!(reading, Some(json!({"key": "p001/x", "set": 3, "quality": "bad"})));
+        }
     }
 
     #[test]
