@@ -215,6 +215,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [A bridge says what it hears, and takes nothing back](design/what-a-bridge-vouches-for.md)
 - [What wears the flash](design/what-wears-the-flash.md)
 - [A short manual](design/a-short-manual.md)
+- [An engineer follows the manual](design/an-engineer-follows-the-manual.md)
 - [The field's words](design/the-fields-words.md)
 - [A plant says an exact `true`, or it has said `false`](design/a-plant-says-an-exact-true.md)
 - [When an OPC UA server's `true` counts](design/an-opc-ua-server-names-its-turbine.md)
