@@ -197,6 +197,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [A muster that no clock can fool](design/muster.md)
 - [A control room's screen](design/a-control-rooms-screen.md)
 - [The fleet from shore](design/the-fleet-from-shore.md)
+- [A newcomer's trial of a working day](design/a-newcomers-trial.md)
 - [A plain log for decisions, and SQLite for the archive](design/a-plain-log-and-sqlite.md)
 - [An API that keeps no copies](design/an-api-that-keeps-no-copies.md)
 - [Three versions](design/three-versions.md)
