@@ -65,7 +65,7 @@ def lost_sighting(record: Record) -> None:
     unseen = next(it["person"] for it in muster.answer["people"] if not it["accounted"])
     knowing = copy.deepcopy(muster)
     knowing.node = "a new node"
-    fields = {"path": "/v1/transfers", "body": {"people": [unseen]}, "status": 200}
+    fields = {"path": "/v1/transfers", "body": {"people": [unseen]}, "status": 200, "dated_ms": 2**62}
     record.notes += [knowing, Note(kind="declared", node=knowing.node, sent=ended + 1, at=ended + 2, **fields)]
 
 

@@ -320,16 +320,23 @@ def people_at_risk_are_paged(history: History) -> Iterator[str]:
 
 @at_the_gale("T11")
 def the_muster_is_true(history: History) -> Iterator[str]:
-    """A current muster has each lock. Only a sighting in the roll call accounts for a person, in the end everywhere."""
+    """A current muster has each lock. A sighting in the roll call, with no later lock, alone accounts for a person."""
+    locks = [it for it in history.order.values() if it["kind"] == "lock_on" and it["status"] == "final"]
+
+    def stands(note: SimpleNamespace, position: float) -> bool:
+        own = (it for it in locks if it["person"] in note.body["people"] and it["position"] <= position)
+        return all(round(1000 * seconds(it["agreed_time"])) <= note.dated_ms for it in own)
+
     began = min((note.sent for note in history.of("declared") if note.path == "/v1/roll-calls"), default=math.inf)
     sightings = [note for note in history.of("declared") if note.path == "/v1/transfers" and note.at > began]
     knew, last = defaultdict(list), {}
     for call in history.each(history.reads("/v1/muster")):
         last[call.node] = call
         knew[call.node] += [call] if call.answer["roll_calls"] else []
-        seen = {note.body["people"][0] for note in sightings if note.sent < call.at}
+        known = history.position_known(call.node, call.sent) if call.answer["current"] and sightings else 0
+        seen = {note.body["people"][0] for note in sightings if note.sent < call.at and stands(note, known)}
         if unseen := [it["person"] for it in call.answer["people"] if it["accounted"] and it["person"] not in seen]:
-            yield f"{where(call)} accounts for {unseen}, whom nobody had seen in the roll call"
+            yield f"{where(call)} accounts for {unseen}, whom nobody had seen in the roll call since their last lock"
         if call.answer["current"]:
             shown = {(lock["turbine"], it["person"]) for it in call.answer["people"] for lock in it["locks"]}
             during = states_during(history, call, is_proved=False)
@@ -337,7 +344,7 @@ def the_muster_is_true(history: History) -> Iterator[str]:
                 yield f"{where(call)} musters the locks {shown}, which never stood together"
     for note in sightings:
         is_kept = note.status == 200 and not history.happened("forget", note.node, began)
-        if is_kept and any(call.at < note.sent for call in knew[note.node]):
+        if is_kept and stands(note, math.inf) and any(call.at < note.sent for call in knew[note.node]):
             for call in last.values():
                 if not any(it["accounted"] for it in call.answer["people"] if it["person"] in note.body["people"]):
                     yield f"in the end {call.node} lacks the sighting of {note.body} that {where(note)} saved"

@@ -39,7 +39,8 @@ def declare(node, path: str, person: str, **asked) -> None:
         sent = node.call(
             "POST", "/v1/declarations", body={"declaration": draft.answer["declaration"], "signing": signing}
         )
-        node.record.note("declared", node=node.name, sent=draft.sent, path=path, body=asked, status=sent.status)
+        fields = {"path": path, "body": asked, "status": sent.status, "dated_ms": draft.answer["declaration"]["at"]}
+        node.record.note("declared", node=node.name, sent=draft.sent, **fields)
 
 
 def board(node, lockout: dict, person: str) -> None:

@@ -40,6 +40,8 @@ enum Step {
 use Step::{Acknowledge, Await, Resume, Tell, Type};
 
 const BOARDING: &[Step] = &[
+    // Nodes report their health only once someone has asked, and a later scene shows the reports.
+    Await("p001", "members --health", "NAME"),
     Tell("Only a known turbine can be locked out, and only by a person who may."),
     Type("v001", "lockout T24 @sam"),
     Type("v001", "lockout T042 @ada"),
@@ -133,6 +135,14 @@ const STOP_WORK: &[Step] = &[
     Type("p002", "release --group S3 @sue"),
 ];
 
+const FROM_SHORE: &[Step] = &[
+    Tell("Any one node shows the health of every member, vessels included."),
+    Type("p001", "members --health"),
+    Tell(
+        "The console at the address above shows this day too, under Work, Muster, Alarms, Fleet and Record.",
+    ),
+];
+
 /// For each file of `REGISTER`: a turbine and two crews for each race, a string, and a crew that no scene uses,
 /// which is the reader's own in the README.
 fn added_rows() -> [String; 3] {
@@ -185,6 +195,10 @@ pub fn isolate_a_string(fleet: &Fleet) -> Result<Narration> {
 
 pub fn stop_work(fleet: &Fleet) -> Result<Narration> {
     play(fleet, STOP_WORK)
+}
+
+pub fn look_from_shore(fleet: &Fleet) -> Result<Narration> {
+    play(fleet, FROM_SHORE)
 }
 
 pub fn lose_vessel(fleet: &Fleet) -> Result<Narration> {

@@ -24,7 +24,7 @@ use self::fleet::Fleet;
 use self::scenes::Narration;
 
 /// The scenes that Enter plays, in turn, and how each scene is announced.
-const STORY: [(&str, &str); 13] = [
+const STORY: [(&str, &str); 14] = [
     ("board", "lock out a turbine and board it"),
     ("relieve", "relieve the crew"),
     ("dark", "lose their vessel"),
@@ -33,6 +33,7 @@ const STORY: [(&str, &str); 13] = [
     ("all-clear", "account for everyone"),
     ("string", "isolate a string of turbines"),
     ("stop-work", "stop work for a gale"),
+    ("health", "look at the fleet from shore"),
     ("race", "race two crews for one turbine"),
     ("cut", "cut a quarter of the fleet off"),
     ("race", "race two crews across the cut"),
@@ -41,7 +42,7 @@ const STORY: [(&str, &str); 13] = [
 ];
 
 /// The first scenes of the story need a register, since a fleet with none gives no permit.
-const SCENES_WITH_PERMITS: usize = 8;
+const SCENES_WITH_PERMITS: usize = 9;
 
 const HELP: &str = "  play          the whole story, in a few minutes
   race          two crews ask for one turbine at once
@@ -202,6 +203,7 @@ impl Demo {
             ["all-clear"] => day::end_the_roll_call(&self.fleet),
             ["string"] => day::isolate_a_string(&self.fleet),
             ["stop-work"] => day::stop_work(&self.fleet),
+            ["health"] => day::look_from_shore(&self.fleet),
             ["race"] => {
                 self.jobs += 1;
                 scenes::race(&self.fleet, self.jobs)

@@ -95,7 +95,8 @@ fn with_a_register_the_demo_tells_of_a_working_day() {
         "(unknown_turbine)",
         "(not_supervisor)",
         "Do NOT board",
-        "REFUSED: ada has a lock on",
+        // The locks of Ada and Bo are asked for together, so the refusal may name either.
+        "has a lock on this turbine (lock_on)",
         "PERMIT: T042",
         "their vessel v001 is dark",
         "I have seen alarm",
@@ -112,6 +113,7 @@ fn with_a_register_the_demo_tells_of_a_working_day() {
         "People are still recorded on T202",
         "final: resume in the fleet",
         "final: release T203",
+        "kbit/s",
         "FINAL    dispatch crew A2 to T102",
         "REFUSED  lock out T102",
         "has lost its vote",

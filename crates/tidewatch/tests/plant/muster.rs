@@ -4,7 +4,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tidewatch_api_types::DeclarationDraft;
+use tidewatch_api_types::{DeclarationDraft, Record};
 use tidewatch_cli::keystore::Key;
 use tidewatch_cli::signing::Signer;
 use tidewatch_client::ClientError;
@@ -168,6 +168,41 @@ fn a_signed_sighting_counts_in_no_later_roll_call_at_no_other_node_and_not_once_
 
     run(fleet, P001, "register revoke ada @cy");
     shows(fleet, P002, "Bo Lindqvist C3 unknown");
+}
+
+#[test]
+fn a_roll_call_does_not_end_as_drafted_once_a_sighted_person_has_locked_on() {
+    let fleet = &live_fleet();
+    let node = fleet.client(P001);
+    run(fleet, P001, "lockout T042 --crew C3 @sam");
+    run(fleet, P001, "roll-call start @cat");
+    run(fleet, P001, "transfer ada bo sam cat cy --crew C4 --to ashore @cat");
+    let draft: DeclarationDraft = node.post("/v1/roll-calls/end", &json!({})).unwrap();
+    let cat = Signer {
+        person: "cat".into(),
+        key: Key::open(&fleet.dir.path().join("people/cat.key")).unwrap(),
+    };
+    let signing = cat.sign_declaration(&draft.declaration, draft.fleet).unwrap();
+    let end = json!({"declaration": draft.declaration, "signing": signing});
+
+    // A lock is dated by the agreed time, which trails by a few rounds and may be rounded to seconds.
+    let sighted = draft.declaration.at.after(Duration::from_secs(1));
+    until("the agreed time to pass the sighting", || {
+        let extended = run(fleet, P001, "extend C3 --due-in 60 @sam --json");
+        let record: Record =
+            serde_json::from_str(&extended[extended.find('{').unwrap()..]).unwrap();
+        record.agreed_time.is_some_and(|it| it > sighted.into())
+    });
+    run(fleet, P001, "lock-on T042 @ada");
+    assert!(run(fleet, P001, "muster --unaccounted").contains("Ada Okafor C3 T042"));
+    let refusal = node.post::<Value>("/v1/declarations", &end).unwrap_err();
+    assert!(refusal.to_string().contains("1 of 7 unaccounted for"), "{refusal}");
+
+    run(fleet, P001, "transfer ada --to v001 @sam");
+    for _ in ["first try", "repeat"] {
+        node.post::<Value>("/v1/declarations", &end).unwrap();
+        shows(fleet, P001, "No roll call is under way");
+    }
 }
 
 #[test]

@@ -307,6 +307,7 @@ pub async fn declare(
         (declaration.topic(), SignedDeclaration { declaration, person, signature });
     let text = serde_json::to_string(&signed).map_err(Problem::invalid)?;
     let declared = declarers.check(signed).map_err(|it| explain(it, register))?;
+    api.recount_before_ending(&declared.says).await?;
 
     let found = api.declared_at_a_glance(topic).await?;
     let key = key_of(topic, &declared);

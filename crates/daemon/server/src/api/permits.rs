@@ -209,7 +209,7 @@ pub async fn attesters(
 }
 
 pub(super) fn not_safe() -> Problem {
-    refusal("it has no crew, or is held")
+    refusal("the turbine has no crew dispatched to it, or is on hold")
 }
 
 pub(super) fn refusal(detail: impl std::fmt::Display) -> Problem {

@@ -1,7 +1,8 @@
 //! Each person's place, from what is known of them. It is a function of its input, and reads no clock.
 //!
 //! The latest of a sighting, a lock going on and a crew's dispatch gives the place. A lock coming off says only that the
-//! person has left that turbine, so it never overrides a sighting somewhere else. Only a sighting answers a roll call.
+//! person has left that turbine, so it never overrides a sighting somewhere else. Only a sighting answers a roll call,
+//! and a lock that goes on afterwards undoes the answer, since the person may have gone back up a turbine.
 //!
 //! A sighting whose time is in doubt ranks by the earliest that it can be, and is shown beside whatever it may have followed.
 
@@ -128,6 +129,9 @@ impl Known<'_> {
         let sent = person.crew.as_ref().and_then(|it| self.work.dispatches.get(&canonical(it)));
         let sent = sent.map(|(turbine, since)| ordered(EvidenceKind::Dispatch, turbine, *since));
 
+        let last_lock_on = was_locked.iter().cloned().chain(locked.clone()).map(|it| it.time).max();
+        let last_lock_on = last_lock_on.map_or(Timestamp(0), Into::into);
+
         // Of those with one time, the last in this list is taken.
         let all = sent
             .into_iter()
@@ -163,15 +167,22 @@ impl Known<'_> {
             full_name: person.full_name.clone(),
             crew: person.crew.clone(),
             disagrees: locked.chain(rivals).filter(|it| it.place != place).collect(),
-            accounted: self.roll_calls.newest().map(|_| self.is_accounted_for(sightings)),
+            accounted: self
+                .roll_calls
+                .newest()
+                .map(|_| self.is_accounted_for(sightings, last_lock_on)),
             locks: locks.into_iter().flatten().map(lock).collect(),
             place,
             source,
         }
     }
 
-    /// By an answer that nobody can have taken back since.
-    fn is_accounted_for(&self, sightings: &[(&Declared, &ledger::Place)]) -> bool {
+    /// By an answer that is no older than the person's last lock, and that nobody can have taken back since.
+    fn is_accounted_for(
+        &self,
+        sightings: &[(&Declared, &ledger::Place)],
+        last_lock_on: Timestamp,
+    ) -> bool {
         let all = |is_unknown| {
             sightings
                 .iter()
@@ -184,7 +195,7 @@ impl Known<'_> {
             false => it.made.earliest,
         };
         all(false)
-            .filter(|it| self.roll_calls.is_answered_by(it))
+            .filter(|it| self.roll_calls.is_answered_by(it) && it.not_before() >= last_lock_on)
             .any(|answer| all(true).all(|it| taken_back_at(it, answer) < answer.not_before()))
     }
 }

@@ -133,6 +133,27 @@ impl Api {
         aside(move || count::outdated(&sightings, &roll_calls, now).cloned().collect()).await
     }
 
+    /// The totals alone, in any state of the node.
+    async fn headcount(&self) -> Result<Muster, Problem> {
+        let filter = MusterFilter { limit: Some(0), ..MusterFilter::default() };
+        self.muster(filter, Staleness { stale: true }, |it| it).await
+    }
+
+    /// Refuses the end of a roll call if more people are unaccounted for now than its signer was told.
+    pub(super) async fn recount_before_ending(&self, says: &Says) -> Result<(), Problem> {
+        let Says::EndOfRollCall { ends, unaccounted: signed_for } = says else { return Ok(()) };
+        let Muster { roll_calls, unaccounted, total, .. } = self.headcount().await?;
+        let unaccounted = unaccounted.unwrap_or_default();
+        if unaccounted <= *signed_for || roll_calls.iter().all(|it| !ends.contains(&it.id)) {
+            return Ok(());
+        }
+        Err(people_unaccounted(
+            unaccounted,
+            total,
+            "That is more than when its end was drafted, so it goes on",
+        ))
+    }
+
     /// `then` runs on the thread that has counted, since printing thousands of rows takes as long.
     async fn muster<T: Send + 'static>(
         &self,
@@ -203,6 +224,11 @@ impl Api {
         })
         .await
     }
+}
+
+fn people_unaccounted(unaccounted: usize, total: usize, advice: &str) -> Problem {
+    let detail = format!("the roll call has {unaccounted} of {total} unaccounted for. {advice}");
+    Problem::new(StatusCode::CONFLICT, "people_unaccounted", detail)
 }
 
 fn no_roll_call() -> Problem {
@@ -320,15 +346,11 @@ pub async fn end_roll_call(
     Json(EndOfRollCall { anyway }): Json<EndOfRollCall>,
 ) -> Result<Json<DeclarationDraft>, Problem> {
     carries_signatures(&bearer)?;
-    let filter = MusterFilter { limit: Some(0), ..MusterFilter::default() };
-    let counted = api.muster(filter, Staleness { stale: true }, |it| it).await?;
+    let counted = api.headcount().await?;
     let unaccounted = counted.unaccounted.ok_or_else(no_roll_call)?;
     if unaccounted > 0 && !anyway {
-        let detail = format!(
-            "the roll call has {unaccounted} of {} unaccounted for. To end it all the same, ask with `anyway`",
-            counted.total
-        );
-        return Err(Problem::new(StatusCode::CONFLICT, "people_unaccounted", detail));
+        let advice = "To end it all the same, ask with `anyway`";
+        return Err(people_unaccounted(unaccounted, counted.total, advice));
     }
     let ends = counted.roll_calls.iter().map(|it| it.id).collect();
     api.draft_declaration(Says::EndOfRollCall { ends, unaccounted }, None).await

@@ -162,6 +162,20 @@ fn only_a_sighting_that_names_the_roll_call_accounts_for_a_person_whatever_its_d
 }
 
 #[test]
+fn a_lock_that_goes_on_after_a_sighting_leaves_its_owner_unaccounted_for_until_seen_again() {
+    let day = &mut Day::default();
+    let lightning = day.start(1, "p001", &[]);
+    day.see(2, "p002", &[&lightning]);
+    day.lock_on(3, "T1");
+    assert_eq!(day.row().accounted, Some(false));
+    day.lock_off(4);
+    assert_eq!(day.row().accounted, Some(false));
+    day.lock_on(5, "T1");
+    day.see(6, "p002", &[&lightning]);
+    assert_eq!(day.row().accounted, Some(true));
+}
+
+#[test]
 fn roll_calls_from_two_sides_of_a_cut_join_unless_the_answer_is_over_half_an_hour_older() {
     for (second_begins, counts) in [(31, true), (32, false)] {
         let day = &mut Day::default();
