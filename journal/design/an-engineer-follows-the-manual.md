@@ -18,11 +18,12 @@ Each node had its own folder and ports. **`apt`, `sudo`, the user `tidewatch` an
 | Admit four members, remove one, change a key, set the time | Yes | The page said to draft a refused motion again, although the same file served. |
 | Restore a backup, lose `data/`, lose everything | **No** | See the first fault below. The backup also leaves out the bridges' settings and certificates. |
 | Refound without three of seven, then readmit a dark survivor | Yes | Two sentences were wrong. A proof that was saved earlier needs the *old* genesis file. With a register, nobody needs to hand over the lost members' lockouts. The stewards also need the new genesis file, or their approvals do not count. |
+| On the demo: the MQTT page's first section, and readmitting a member that had equivocated | Yes | The readmitted member was still played by the lab's program, which we did not stop. |
 | Prometheus | Yes | The page asked for an alert and did not give it. |
 | Interests | Yes | |
 | A client that writes, reads, streams and signs a draft | **No** | The pages gave neither the parameters nor the shape of a read of values or history. They did not say that `fleet` is signed as bytes. `bucket=30`, guessed from the command's option, was silently ignored. A stale reading keeps `"quality": "good"`, which no page said. |
 
-Not tried: passkeys and phones, Alertmanager and Grafana, second uplinks, LANs, the router's script, wrong clocks, a full disk, hardware tokens, and recovery from an equivocation. A second copy of a running node was reported as a twin, and had not been expelled after 40 s.
+Not tried: passkeys and phones, Alertmanager and Grafana, second uplinks, LANs, the router's script, wrong clocks, a full disk, and hardware tokens. A second copy of a running node was reported as a twin, and had not been expelled after 40 s.
 
 ## Plants and files that misbehave
 
