@@ -115,6 +115,8 @@ def repeats(trial):
         status = node.call("POST", "/v1/observed", body=body, headers={"Idempotency-Key": prefix}).status
         trial.record.probe("repeated", f"{node.name} saves an add", status, 200)
 
+    # After an earlier story's lost disk, the node takes no new idempotency key until it has the whole order again.
+    until(lambda: node.get("/v1/status").get("behind", {}).get("history_entries") == 0, FINAL_WITHIN_S)
     add()
     lockout = grant(trial, node, kind="lockout", turbine=story_turbine(number))
     dispatch = {"kind": "dispatch", "lockout": lockout, "crew": story_crew(number), "reason": f"story {number}"}
