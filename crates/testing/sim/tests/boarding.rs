@@ -113,6 +113,18 @@ fn a_manual_report_stays_void_after_its_deaf_bridge_has_connected() {
 }
 
 #[test]
+fn a_manual_report_that_expires_in_a_cut_does_not_answer_a_dead_bridge() {
+    let report = Give(0, 0, Giver::Operator, 0, Fate::Expiring);
+    with_each_bridge(&[(20, BridgeDies(0)), (60, Cut(0)), (10, report), (20, Heal)]);
+}
+
+#[test]
+fn a_technicians_signature_makes_no_turbine_safe() {
+    let report = Give(0, 0, Giver::Technician, 0, Fate::Left);
+    holds(story(1, Shape::Three, &[Source::NoPlant], &[(20, report)]));
+}
+
+#[test]
 fn a_dark_platforms_turbine_is_unknown_under_every_spelling() {
     for way in 0..4 {
         with_each_bridge(&[(40, Cut(0)), (1, NextJob(0, Change::Respelt(way), 0))]);
