@@ -112,8 +112,7 @@ def turn_away(record):
 
 
 def take_on_a_lost_disk(record):
-    ended = record.of("ended")[0]
-    node, at = ended.nodes[0], ended.at + 1
+    node, at = record.of("ended")[0].nodes[0], max(note.at for note in record.notes) + 1
     proposal = copy.copy(last_call(record, "/v1/decisions", method="POST", status=202))
     proposal.node, proposal.sent, proposal.at, proposal.status = node, at + 2, at + 3, 409
     proposal.body, proposal.answer = {"kind": "lockout", "turbine": "T1", "reason": "forged"}, {"code": "forged"}

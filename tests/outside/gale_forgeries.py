@@ -69,6 +69,17 @@ def lost_sighting(record: Record) -> None:
     record.notes += [knowing, Note(kind="declared", node=knowing.node, sent=ended + 1, at=ended + 2, **fields)]
 
 
+def accounted_after_a_later_lock(record: Record) -> None:
+    person = {"person": TECHNICIANS[0], "accounted": True, "locks": [{"turbine": "T1"}]}
+    muster = "/v1/muster", 200, {"current": True, "people": [person], "roll_calls": ["one"]}, None
+    story(
+        "", [STRING, LOCK | {"agreed_time": "2001-01-01T00:00:00Z"}], ("/v1/status", 200, {"position": 2}, None), muster
+    )(record)
+    for at, path in enumerate(["/v1/roll-calls", "/v1/transfers"]):
+        fields = {"path": path, "body": {"people": TECHNICIANS[:1]}, "status": None, "dated_ms": 0}
+        record.notes.append(Note(kind="declared", node="p001", sent=at, at=at + 0.5, **fields))
+
+
 PERMIT = "/v1/lockouts/T1/permit", 200, {"crew": "C0", "people": []}, None
 BOARDING = "/v1/lockouts/T1/boarding", 200, PERMIT[2], {"locks": [{"signing": {"person": TECHNICIANS[0]}}]}
 CARRIED = "/v1/decisions", 102, {}, {"kind": "lock_on", "lockout": "id 1", "reason": "boarding 1"}
@@ -148,5 +159,6 @@ GALE_FORGERIES = {
             ("/v1/muster", 200, {"current": True, "people": [], "roll_calls": []}, None),
         ),
         lost_sighting,
+        accounted_after_a_later_lock,
     ],
 }
