@@ -89,6 +89,8 @@ struct Survey<'a> {
     view: &'a View<Payload>,
     timing: Timing,
     unheeded: MemberSet,
+    /// Until then, the latecomers that a list of the last round names are not asked for.
+    latecomers_at: Duration,
     needs: Vec<Need>,
     /// The lists and payload blocks that needed events rest on.
     pressing: BTreeMap<(Round, Place, Hash), Pressing>,
@@ -114,6 +116,7 @@ impl Gossip {
             view,
             timing,
             unheeded: self.unheeded(now, view),
+            latecomers_at: self.latecomers_at(view),
             needs: Vec::new(),
             pressing: BTreeMap::new(),
             sponsored: None,
@@ -208,6 +211,17 @@ impl Gossip {
         }
         survey.sponsored.inspect(|&height| self.stir(height));
         survey.needs
+    }
+
+    /// Relays send a round's latecomers along with the next round's lines, and no list of that round
+    /// is cited any sooner. In a large fleet's slow rounds, that is worth waiting for.
+    fn latecomers_at(&self, view: &View<Payload>) -> Duration {
+        if !view.is_large() || self.took < self.timing.unqueued().round_trip() * 3 {
+            return Duration::ZERO;
+        }
+        let next = self.rounds.get(&view.at(view.frontier()));
+        let quiet_at = next.and_then(|it| it.aggregates.quiet_at(self.timing));
+        quiet_at.unwrap_or(self.reached.1 + self.took)
     }
 
     /// For a node that is behind: the lists and payload blocks that the fleet's last rounds cite,
@@ -385,8 +399,9 @@ impl Survey<'_> {
             let is_large = self.view.is_large() && !aggregates.is_spoilt;
             // In a large fleet, checked round blocks that are not fit nearly always wait for a list.
             let are_checked = is_large && members.is_subset(aggregates.signatures.authors());
-            let wait =
-                if are_riding || are_checked { 3 } else { u32::from(members.is_subset(&coming)) };
+            // A large round's lists name much the same latecomers, and each answer has whole lines.
+            let are_coming = members.is_subset(&coming) || is_large && coming != aggregates.claimed;
+            let wait = if are_riding || are_checked { 3 } else { u32::from(are_coming) };
             let wait = self.timing.answer() * wait;
             coming = coming.union(members);
             // One total is the cheapest to check, but in a large fleet it is kilobytes long.
@@ -395,6 +410,8 @@ impl Survey<'_> {
                 missing if missing.is_empty() => members.difference(self.view.authors(round)),
                 missing => missing,
             });
+            let is_last = round + 1 >= self.view.frontier();
+            let due_at = if is_last { due_at.max(self.latecomers_at) } else { due_at };
             let need = (Why::Listed(hash), wanted);
             self.need(round, need, holders, due_at + wait);
         }
