@@ -42,7 +42,7 @@ pub use node::{
 };
 pub use proposals::ProposeError;
 pub use provenance::LastDisks;
-pub use rounds::{Events, Urgency};
+pub use rounds::Events;
 pub use tidewatch_mesh::{Capacity, Lane};
 pub use time::freshness::PROOF_WAIT;
 pub use time::steady_clock::Skew;

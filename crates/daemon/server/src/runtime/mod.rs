@@ -2,8 +2,8 @@
 //! packets and writes.
 //!
 //! One thread owns the node and its links. It sleeps from tick to tick, and wakes early only for
-//! a client, a finished flush, or a *poll* of its links while a round is [urgent](Urgency). It never waits
-//! for the disk. The archive has a thread of its own, in `storage`, and so has observed state, in `telemetry`.
+//! a client or a finished flush. It never waits for the disk. The archive has a thread of its own,
+//! in `storage`, and so has observed state, in `telemetry`.
 
 mod background;
 mod callers;
@@ -32,7 +32,7 @@ use tidewatch_host::release;
 use tidewatch_ledger::Proposal;
 use tidewatch_ledger::{Decision, Entry};
 use tidewatch_node::archive::{self, Archive};
-use tidewatch_node::{Boot, Effect, Input, Node, Recovered, State, TICK, Ticket, Tuning, Urgency};
+use tidewatch_node::{Boot, Effect, Input, Node, Recovered, State, TICK, Ticket, Tuning};
 use tidewatch_storage::disk::{self, Contents, Databases, DiskError, Log, Segments, Writer};
 use tidewatch_storage::folder::{Config, Folder};
 use tidewatch_transport::{Network, Station, Surveyor, Transport};
@@ -65,8 +65,6 @@ impl Message {
 }
 
 const SAY_IT_AGAIN: &str = "Say again each NOT isolated that was answered `disk_failed`";
-/// Two polls fit between two ticks. Each costs a third of a tick, and a hop waits for half of this on average.
-const POLL_EVERY: Duration = Duration::from_millis(13);
 const CHAIN_RETRY: Duration = Duration::from_secs(5);
 
 pub struct Runtime {
@@ -88,8 +86,6 @@ pub struct Runtime {
     inbox: Inbox<Message>,
     handle: Handle,
     next_tick: Instant,
-    /// The same as the next tick, unless a round is urgent.
-    next_poll: Instant,
     /// As last logged.
     state: State,
     is_outdated: bool,
@@ -216,7 +212,6 @@ impl Runtime {
             inbox: Inbox::new(inbox, Message::goes_first),
             handle,
             next_tick: Instant::now(),
-            next_poll: Instant::now(),
             state: State::CatchingUp,
             is_outdated: false,
             flushing: VecDeque::new(),
@@ -243,9 +238,7 @@ impl Runtime {
             let now = Instant::now();
             if now >= self.next_tick {
                 self.tick();
-            } else if now >= self.next_poll {
-                self.poll(now);
-            } else if let Some(message) = self.inbox.next(self.next_poll - now) {
+            } else if let Some(message) = self.inbox.next(self.next_tick - now) {
                 self.take(message);
             }
             if let Some(ending) = self.ending.take() {
@@ -273,7 +266,9 @@ impl Runtime {
         while let Some(notice) = self.network.next(&mut self.transport) {
             self.feed(now, Input::Network(notice));
         }
-        self.receive(instant, now);
+        for input in self.transport.receive(instant, |key| self.node.receives(key)) {
+            self.feed(now, input);
+        }
         match self.telemetry.report() {
             Ok(None) => {}
             Ok(Some(report)) => self.feed(now, Input::Report(report.into())),
@@ -294,30 +289,6 @@ impl Runtime {
         self.log_need_to_upgrade();
         // A node too busy to keep the pace still leaves its flushes and clients a share.
         self.next_tick = (instant + TICK).max(done + TICK / 4);
-        self.plan_poll(self.node.urgency(now));
-    }
-
-    /// Reads the links between two ticks, and brings the next tick forward if the round is waiting for it.
-    fn poll(&mut self, instant: Instant) {
-        let now = self.clock.now();
-        self.receive(instant, now);
-        match self.node.urgency(now) {
-            Urgency::Due => self.tick(),
-            urgency => self.plan_poll(urgency),
-        }
-    }
-
-    fn plan_poll(&mut self, urgency: Urgency) {
-        self.next_poll = match urgency {
-            Urgency::None => self.next_tick,
-            Urgency::Close | Urgency::Due => self.next_tick.min(Instant::now() + POLL_EVERY),
-        };
-    }
-
-    fn receive(&mut self, instant: Instant, now: Now) {
-        for input in self.transport.receive(instant, |key| self.node.receives(key)) {
-            self.feed(now, input);
-        }
     }
 
     fn take(&mut self, message: Message) {

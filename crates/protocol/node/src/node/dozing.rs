@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidewatch_fleet::Now;
 
 use super::Node;
-use crate::{Effect, Input, Lane, State, TICK, Urgency};
+use crate::{Effect, Input, Lane, State, TICK};
 
 const DOZE_MAX: Duration = Duration::from_millis(200);
 /// A doze lasts at most one part in so many of a round trip.
@@ -33,11 +33,6 @@ impl Node {
         now.uptime < self.dozes_until
             && !self.port.is_due(now.uptime)
             && self.is_between_idle_rounds(now)
-    }
-
-    /// Whether the next tick should come early. Ask after a tick, and after any packets between two.
-    pub fn urgency(&self, now: Now) -> Urgency {
-        self.rounds.urgency(now.uptime, &self.agreement)
     }
 
     /// The next tick is not skipped. Say so after a client's call.

@@ -33,7 +33,6 @@ pub use self::events::Events;
 use self::forks::Forks;
 pub(crate) use self::forks::{RUMOUR_FAN_OUT, Unplaced};
 pub(crate) use self::gossip::DIRECT_MEMBERS_MAX;
-pub use self::gossip::Urgency;
 use self::gossip::{Gossip, Standing, Timing};
 pub(crate) use self::news::News;
 pub(crate) use self::progress::{ADRIFT, Progress};
@@ -119,15 +118,6 @@ impl Rounds {
     ) -> bool {
         self.voter.cadence.is_resting(now)
             && self.period(agreement, pool) >= crate::tuning::HEARTBEAT
-    }
-
-    /// Nobody is waiting for an idle fleet's rounds.
-    pub fn urgency(&self, now: Duration, agreement: &Agreement) -> Urgency {
-        if self.voter.cadence.is_idle() {
-            Urgency::None
-        } else {
-            self.gossip.urgency(now, agreement)
-        }
     }
 
     /// Whether this node wants only lines that their relays have checked.

@@ -155,33 +155,3 @@ fn nodes_of_an_idle_fleet_doze_but_stay_responsive_and_wake_for_a_read_and_a_loc
     println!("final after {:?}", fleet.now() - proposed_at);
     Ok(())
 }
-
-/// A real node polls its links while a round is urgent, so urgency that lasted would cost processor.
-#[test]
-fn rounds_are_urgent_only_briefly_and_never_in_an_idle_fleet_or_a_stall() -> Outcome {
-    let layout = Layout { watches_signatures: false, ..Layout::new(49, Profile::GEO) };
-    let (mut fleet, mut crews) = (Fleet::started(layout, 1), Crews::new(200, 40, 1));
-    fleet.settle(seconds(60))?;
-    fleet.run(seconds(15))?;
-    let urgent_percent = |fleet: &mut Fleet, mut crews: Option<&mut Crews>| {
-        let mut urgent = 0;
-        for _ in 0..100 {
-            let span = Duration::from_millis(70);
-            match &mut crews {
-                Some(crews) => crews.work(fleet, span)?,
-                None => fleet.run(span)?,
-            }
-            let hosts = fleet.hosts.iter();
-            let urgencies = hosts.map(|it| it.node().unwrap().urgency(it.clock(fleet.now())));
-            urgent += urgencies.filter(|it| *it != tidewatch_node::Urgency::None).count();
-        }
-        Ok::<_, Violation>(urgent.div_ceil(fleet.hosts.len()))
-    };
-    assert_eq!(urgent_percent(&mut fleet, None)?, 0);
-    let busy = urgent_percent(&mut fleet, Some(&mut crews))?;
-    assert!((1..35).contains(&busy), "{busy}%");
-    fleet.cut(&(0..24).collect());
-    crews.work(&mut fleet, seconds(8))?;
-    assert_eq!(urgent_percent(&mut fleet, Some(&mut crews))?, 0);
-    Ok(())
-}

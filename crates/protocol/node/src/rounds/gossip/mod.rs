@@ -36,7 +36,6 @@ mod surroundings;
 #[cfg(test)]
 mod tests;
 mod timing;
-mod urgency;
 mod wariness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -51,7 +50,6 @@ use tidewatch_mesh::fetch::Peers;
 use tidewatch_mesh::{Grid, ROUND_TRIP_GUESS};
 use tidewatch_order::{Checked, List, PayloadBlock, RoundBlock, Signatures, View};
 pub(super) use timing::Timing;
-pub use urgency::Urgency;
 
 use self::aggregates::Aggregates;
 use self::answers::Held;

@@ -141,13 +141,6 @@ impl Relay {
         }
     }
 
-    /// When this round's line will leave, if half of it has come and it has yet to.
-    pub fn leaves_at(&self, height: Height, timing: Timing) -> Option<Duration> {
-        let round = self.rounds.get(&height).filter(|it| it.unsent.len() > it.trusted)?;
-        let is_filling = !round.has_left && round.burst.ends_at(Duration::ZERO, timing).is_some();
-        is_filling.then(|| round.due_at(Haste::None, timing))
-    }
-
     /// The rounds in which some round blocks have yet to leave.
     pub fn with_latecomers(&self) -> impl Iterator<Item = Height> {
         self.rounds.iter().filter(|(_, it)| it.unsent.len() > it.trusted).map(|(&height, _)| height)
