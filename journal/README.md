@@ -52,6 +52,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [A round, hop by hop, and six cures for slow ones that we did not keep](design/a-round-hop-by-hop.md)
 - [One check of sums in a round](design/one-check-a-round.md)
 - [What a calm round can spare](design/what-a-calm-round-can-spare.md)
+- [The slow first rounds](design/the-slow-first-rounds.md)
 - [The start of a cut](design/the-start-of-a-cut.md)
 - [Forkers on a short processor](design/forkers-on-a-short-processor.md)
 - [Plain reads share a resting round](design/reads-share-a-round.md)
