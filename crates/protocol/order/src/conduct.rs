@@ -30,6 +30,8 @@ pub const PACE: Duration = Duration::from_millis(100);
 pub const PATIENCE: Duration = Duration::from_millis(400);
 /// A quarter of this is the longest lateness that progress is sure to survive, whatever liars do.
 pub const PATIENCE_MAX: Duration = Duration::from_millis(12_800);
+/// A large fleet's voters round their time up to a multiple of this, at the coarsest.
+pub const TIME_STEP_MAX: Duration = Duration::from_secs(4);
 /// Patience doubles with rounds and not with seconds, or long waits would keep themselves long.
 const DOUBLING_ROUNDS: Round = 20;
 /// An election that is open after three rows is being kept open.
@@ -288,13 +290,13 @@ impl<P> Conduct<'_, P> {
     }
 
     /// A slow round is signed over many seconds, and each second makes more bodies, which slow a
-    /// large fleet further. So its voters round their time up by a step of about one round. To every
-    /// rule and every reader, such a voter is one whose clock is up to three seconds fast.
+    /// large fleet further. So its voters round their time up by a step of about one round. The
+    /// time is still never before the voter's clock, so it meets no deadline that has passed.
     fn time_step_ms(&self, round: Round) -> u64 {
         let since = self.quorums.of_any_from(round.saturating_sub(3)).unwrap_or(self.now.uptime);
         match (self.now.uptime.saturating_sub(since) / 2).as_millis() {
             _ if !self.view.is_large() => 1000,
-            3000.. => 4000,
+            3000.. => TIME_STEP_MAX.as_millis() as u64,
             1700.. => 2000,
             _ => 1000,
         }

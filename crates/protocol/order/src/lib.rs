@@ -81,7 +81,7 @@ mod weights;
 
 pub use clearance::{Clearance, Fences, Lane};
 pub use clocks::median;
-pub use conduct::{Conduct, Due, LISTERS, PACE, PATIENCE, PATIENCE_MAX, Quorums};
+pub use conduct::{Conduct, Due, LISTERS, PACE, PATIENCE, PATIENCE_MAX, Quorums, TIME_STEP_MAX};
 pub use events::{
     BULK_BYTES_MAX, CANDIDATES, Checked, Citation, Claimed, HEAVY_BYTES_MAX, HEAVY_RANKS,
     LIGHT_BYTES_MAX, List, PAYLOAD_BLOCK_REACH, PROPOSAL_BLOCKS_MAX, Parents, PayloadBlock, Role,
@@ -97,5 +97,5 @@ pub use room::{BRANCHES_MAX, Leave};
 pub use signatures::Signatures;
 pub use table::Table;
 pub use totals::{addable, totals};
-pub use view::{SERVED_ROUNDS, Unfit, View};
+pub use view::{LARGE_FLEET_ABOVE, SERVED_ROUNDS, Unfit, View};
 pub use votes::{Count, Timing, Vote};

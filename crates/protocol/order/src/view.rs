@@ -34,7 +34,7 @@ use crate::{
 /// some 50 rounds behind by the time it has the ledger.
 pub const SERVED_ROUNDS: Round = 72;
 /// Members. A set of more members takes over 64 bytes, and a total has a set for each body.
-const LARGE_FLEET_ABOVE: usize = 512;
+pub const LARGE_FLEET_ABOVE: usize = 512;
 
 #[derive(Clone)]
 pub struct View<P> {

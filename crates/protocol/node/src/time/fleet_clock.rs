@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Now, Timestamp};
 use tidewatch_ledger::{CLOCK_ERROR_MAX, Ledger};
+use tidewatch_order::{LARGE_FLEET_ABOVE, TIME_STEP_MAX};
 
-use crate::time::steady_clock::{Bearings, LAG_MAX, SteadyClock};
+use crate::time::steady_clock::{Bearings, LAG_MAX, NEAR, SteadyClock};
 
 /// Uptime is taken to gain up to one part in this many, which is twice a poor crystal's error.
 const DRIFT_PARTS: u32 = 10_000;
@@ -61,7 +62,10 @@ impl FleetClock {
         self.was_current = is_current;
         self.see(now.uptime, ledger.agreed_time(), is_current);
         let has_round = is_current && self.upper != Timestamp::default();
-        let round = has_round.then_some((self.median, self.upper));
+        // A voter with no clock follows the median, and would gain the coarse rounding in each round.
+        let is_large = ledger.roster().members.len() > LARGE_FLEET_ABOVE;
+        let rounding = if is_large { TIME_STEP_MAX - NEAR } else { Duration::ZERO };
+        let round = has_round.then_some((self.median.before(rounding), self.upper));
         // Agreed time runs slow while the fleet slews back, and the reading must not get ahead of it.
         self.set.1 += self.steady.step(now, Bearings { reached: self.read(now.uptime), round });
     }
@@ -158,6 +162,22 @@ mod tests {
         clock.see(Duration::ZERO, at(0), true);
         clock.see(SECOND * 10_000, at(5), false);
         assert_eq!(clock.read(SECOND * 10_000), at(9_999));
+    }
+
+    #[test]
+    fn a_large_fleet_with_no_wall_clocks_gains_no_time_by_rounding_up_to_four_seconds() {
+        let ledger = Ledger::found(&trial::genesis(&[1; LARGE_FLEET_ABOVE + 1]));
+        let (mut clock, step_ms) = (FleetClock::default(), TIME_STEP_MAX.as_millis() as u64);
+        let now = |second| Now { wall: Timestamp(0), uptime: SECOND * second };
+        clock.see(Duration::ZERO, at(0), true);
+        clock.see_round((at(0), at(0)));
+        clock.step(now(0), &ledger, true);
+        for second in (0..600).step_by(3) {
+            let signed = Timestamp(clock.steady.read(now(second)).0.next_multiple_of(step_ms));
+            clock.see_round((signed, signed));
+            clock.step(now(second + 1), &ledger, true);
+        }
+        assert!((at(590)..=at(601)).contains(&clock.steady.read(now(600))));
     }
 
     #[test]

@@ -21,7 +21,7 @@ use tidewatch_ledger::CLOCK_ERROR_MAX;
 /// It gains or loses one part in this many, while it slews. That is 86 s in a day.
 const SLEW_PARTS: u32 = 1000;
 /// Events bear whole seconds, so a wall clock that is this close will do as it is.
-const NEAR: Duration = Duration::from_secs(1);
+pub(crate) const NEAR: Duration = Duration::from_secs(1);
 /// The proof of a current node is no older than this.
 pub(crate) const LAG_MAX: Duration = Duration::from_secs(25);
 /// Agreed time can be this far ahead of an honest clock, by rounding and to meet a proposal's date.

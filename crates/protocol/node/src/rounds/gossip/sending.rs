@@ -442,7 +442,7 @@ impl Gossip {
         }
         self.judge_pushes(agreement, around, post);
         self.pass_along(agreement, around, post);
-        self.server.serve(agreement, (&self.rounds, &self.wariness), around, post);
+        self.server.serve(agreement, (&self.rounds, &self.wariness), self.reached.1, around, post);
         sent
     }
 

@@ -18,6 +18,7 @@ use super::{Inbox, Surroundings, held};
 use crate::Payload;
 use crate::agreement::Agreement;
 use crate::pool::{Entrusted, Hop};
+use crate::rounds::progress::STALL;
 use crate::wire::{Message, Post, Want, Wanted};
 use crate::{DATAGRAM_BYTES_MAX, Events, Lane};
 
@@ -84,10 +85,13 @@ impl Server {
         &mut self,
         agreement: &Agreement,
         (rounds, wariness): (&BTreeMap<Height, Inbox>, &Wariness),
+        reached_at: Duration,
         around: &Surroundings,
         post: &mut Post,
     ) {
         let (now, stands_for) = (post.now.uptime, around.timing.answer() * 2);
+        // In a long stall, answers may be the only way for round blocks to travel.
+        let is_stalled = now > reached_at + STALL * 2;
         self.turn = self.turn.wrapping_add(1);
         let mut turns = Vec::from_iter(&mut self.wants);
         let first = self.turn % turns.len().max(1);
@@ -109,7 +113,8 @@ impl Server {
                         payload_block.is_some_and(|it| send_proposals(peer, &it.load, places, post))
                     }
                     _ => held.is_some_and(|held| {
-                        standing.answer((peer, urgent_bytes), takes_lines, held, post)
+                        (is_stalled || !standing.is_premature(held))
+                            && standing.answer((peer, urgent_bytes), takes_lines, held, post)
                     }),
                 };
                 !is_answered && now < standing.since + stands_for
@@ -142,7 +147,7 @@ impl Standing {
             + view.payload_blocks(round).count();
         let has_room = post.has_room_for(peer, Class::DecisionCatchUp);
         if self.seen == Some(count)
-            || !view.has_quorum(round) && (self.is_half_answered || self.is_premature(held))
+            || self.is_half_answered && !view.has_quorum(round)
             || self.is_heavy && !has_room
             || !post.may_answer(peer, Class::Decisions)
         {
