@@ -32,7 +32,7 @@ The browser was headless Chromium, with a virtual authenticator for passkeys, at
    A lock is dated by the agreed time, which trails, so a lock within a second or two of the sighting can still rank before it.
    The other option was to refuse locks during a stop. It was rejected, because a lock protects its owner and must never be refused.
 2. **A roll call could end with "Everyone is accounted for" while someone was missing.** The node counted when it made the draft, and the signature could come ten minutes later. A sighting that was taken back in between changed nothing. The node now counts again when the signature arrives.
-3. **The text for a change of the register can say that a turbine "does NOT need its word".** That is false under rules 8. Passkeys sign that text, so it was left, and is in the known issues.
+3. **The text for a change of the register can say that a turbine "does NOT need its word".** That is false under rules 8. Passkeys sign that text, so it has changed only under rules 8, where it now also says when a turbine is in no group.
 4. `play` never showed the fleet from shore, and now does.
 5. The demo's test expected a refusal to name Ada, although Ada's and Bo's locks can be ordered either way. It failed once, and now takes either name.
 

@@ -99,7 +99,7 @@ fn decision(edition: Edition, request: &Request, on: &str) -> Vec<String> {
         Decision::Revoke { person } => {
             format!("The key of {person} signs no more. Their locks stay on.")
         }
-        Decision::Register(changes) => return amendment(changes),
+        Decision::Register(changes) => return amendment_by(edition, changes),
         Decision::StopWork { group } => {
             format!("STOP all work on {}, until a controller resumes it.", area(group.as_ref()))
         }
@@ -186,20 +186,26 @@ pub fn recorded(crew: Option<&String>, people: &[String]) -> String {
     }
 }
 
+/// By the newest rules.
 pub fn amendment(changes: &Amendment) -> Vec<String> {
+    amendment_by(Edition::Rules8, changes)
+}
+
+pub(crate) fn amendment_by(edition: Edition, changes: &Amendment) -> Vec<String> {
     let or_none = |name: &Option<String>| name.clone().unwrap_or("none".into());
     let turbines = changes.turbines.iter().map(|it| {
         let Turbine { name, position: (north, east), platform, .. } = it;
         let (latitude, longitude) = (degrees(*north), degrees(*east));
-        let word = if it.needs_isolation { "needs" } else { "does NOT need" };
-        let groups = match it.groups.join(", ") {
-            none if none.is_empty() => none,
-            some => format!(" Its groups: {some}."),
-        };
-        format!(
-            "Turbine {name} at {latitude}, {longitude}, platform {}, {word} its word.{groups}",
-            or_none(platform)
-        )
+        let row =
+            format!("Turbine {name} at {latitude}, {longitude}, platform {}", or_none(platform));
+        let groups =
+            (!it.groups.is_empty()).then(|| format!(" Its groups: {}.", it.groups.join(", ")));
+        if edition >= Edition::Rules8 {
+            // Every turbine needs an isolation report or a proving, whatever its row says.
+            return format!("{row}.{}", groups.as_deref().unwrap_or(" It is in no group."));
+        }
+        let needs = if it.needs_isolation { "needs" } else { "does NOT need" };
+        format!("{row}, {needs} its word.{}", groups.unwrap_or_default())
     });
     let crews =
         changes.crews.iter().map(|it| format!("Crew {}, vessel {}.", it.name, or_none(&it.vessel)));

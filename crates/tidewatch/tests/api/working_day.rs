@@ -283,7 +283,8 @@ fn a_blank_in_a_row_does_not_undo_a_change_that_overtook_its_draft() {
     let (change, positions) =
         ("register change --register rows @cat", "name,latitude,longitude\nT042,54,6");
     sheet(positions);
-    let shown = day.says("p001", &format!("{change} --wait 0"), PENDING, "p001, needs its word");
+    let shown =
+        day.says("p001", &format!("{change} --wait 0"), PENDING, "p001. Its groups: south, S1.");
     let draft = shown.split("tidewatch sign ").nth(1).unwrap().trim();
     sheet("name,latitude,longitude,platform\nT042,54,7,p002");
     day.run("p001", &format!("{change} @cy"));
@@ -291,5 +292,5 @@ fn a_blank_in_a_row_does_not_undo_a_change_that_overtook_its_draft() {
     day.says("p001", &format!("wait {draft} --wait 0"), PENDING, "waits to be signed");
     day.says("p001", &format!("withdraw {draft}"), 0, "never proposed");
     sheet(positions);
-    day.says("p001", &format!("{change} @cy"), 0, "p002, needs its word");
+    day.says("p001", &format!("{change} @cy"), 0, "p002. Its groups: south, S1.");
 }

@@ -185,7 +185,7 @@ fn a_turbine_does_not_lose_its_platform_to_the_spelling_of_a_column() {
     };
     for columns in ["Platform,Needs Isolation", "platform,serviced"] {
         let (_, printed) = draft(columns);
-        assert!(printed.contains("platform a, needs its word"), "{columns}: {printed}");
+        assert!(printed.contains("platform a. It is in no group."), "{columns}: {printed}");
     }
     let (code, printed) = draft("platfrom,serviced");
     assert!(code == 1 && printed.contains("platfrom"), "{printed}");

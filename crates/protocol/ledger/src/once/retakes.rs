@@ -91,7 +91,9 @@ fn aim(decision: &Decision) -> Option<String> {
         }
         Decision::Override(it) if it.remove.is_empty() => it.to.clone(),
         Decision::Register(it) => {
-            Some(Hash::of("aim", &BTreeSet::from_iter(words::amendment(it))).to_string())
+            // Ledgers of rules 7 hold this hash, so it stays with the sentences of those rules.
+            let rows = BTreeSet::from_iter(words::amendment_by(Edition::Rules7, it));
+            Some(Hash::of("aim", &rows).to_string())
         }
         _ => decision.crew().cloned(),
     }

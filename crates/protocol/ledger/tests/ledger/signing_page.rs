@@ -240,3 +240,15 @@ fn known_bug_a_console_can_misuse_a_touch_for_what_protects() {
     let verdict = touch(fleet, CONSOLE, "cat", Decision::Revoke { person: "bo".into() });
     assert!(verdict.is_err(), "a touch at a console revoked a key");
 }
+
+#[test]
+fn a_turbines_row_says_when_it_is_in_no_group_and_never_that_it_needs_no_report() {
+    let said = |groups: &[&str]| {
+        let groups = groups.iter().map(|it| it.to_string()).collect();
+        let row = Turbine { needs_isolation: false, groups, ..founding().turbines[0].clone() };
+        words::amendment(&Amendment { turbines: vec![row], ..Amendment::default() }).join("\n")
+    };
+    assert!(said(&[]).ends_with(". It is in no group."), "{}", said(&[]));
+    assert!(said(&["S1", "south"]).ends_with(". Its groups: S1, south."));
+    assert!(!said(&[]).contains("need"));
+}
