@@ -35,7 +35,8 @@ const LAN_AGAIN_AFTER: Duration = Duration::from_secs(9);
 const MOVE_AFTER: Duration = Duration::from_secs(3);
 /// Links that work are moved one at a time, since each move interrupts a feed.
 const MOVE_EVERY: Duration = Duration::from_millis(200);
-/// If a provider returns for a whole large fleet, quicker moves leave every relay waiting for beats
+/// If a provider returns for a whole large fleet, quicker moves leave every relay waiting for
+/// round blocks
 /// that were lost with an old link.
 const MOVE_IN_LARGE_FLEET_EVERY: Duration = Duration::from_secs(1);
 /// Any slower, and the uplink would be taken for one that reaches too few members.
