@@ -71,7 +71,7 @@ Each waking costs about 0.1 ms, since it finds the caches cold. A gateway is sho
 
 | Try | Result | |
 |---|---|---|
-| **Express packets leave in the node's order.** The node sends to one line and then the other, so that a vessel has reached every row halfway through its 130 ms. The transport ignored that order, and the simulator did not. | Rounds of 985 and 958 ms in series 1, where the first run was also profiled. In series 2, 961 and 923 ms, together with the next row. Both gains are near the noise. | **Kept**, since it costs nothing |
+| **Express packets leave in the node's order.** The node sends to one line and then the other, so that a vessel has reached every row halfway through its 130 ms. The transport ignored that order. | Rounds of 985 and 958 ms in series 1, where the first run was also profiled. In series 2, 961 and 923 ms, together with the next row. Both gains are near the noise. | **Kept**, since it costs nothing |
 | Latecomers ride in the check of the lull, and not in the quorum's | The quorum's check had 1.6 totals for 1.8, and took 4.15 ms for 4.2 to 4.5. | Dropped: too little for a change of timing |
 | A line waits 48 ms for the missing, and not 72 | 45% of lines left short, for 23%. The check took 5.0 ms for 4.2, and rounds took 962 ms for 923. | Lost, as before |
 | Merging runs under `SCHED_IDLE` | Rounds of 937 ms, in a run that also had the lots below. | Dropped: no clear gain, and any other program could starve saves |
