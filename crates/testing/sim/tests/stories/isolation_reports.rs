@@ -374,6 +374,19 @@ fn a_plants_retraction_at_a_cut_off_node_bars_only_a_turbine_that_has_become_its
     Ok(())
 }
 
+#[test]
+fn a_node_that_starts_in_a_cut_tells_a_plant_that_its_retraction_counts_for_nothing() -> Outcome {
+    let mut site = Site::at_work(1)?;
+    site.fleet.cut(&BTreeSet::from([3]));
+    site.fleet.hosts[3].crash();
+    site.fleet.start(3);
+    site.fleet.run(seconds(10))?;
+    let by_a_plant = Request::by("plant", Decision::Retraction(Retracted::Turbine("T1".into())));
+    let answer = site.fleet.propose(3, by_a_plant);
+    assert_eq!(answer, Some(Err(ProposeError::SentUnsaved(Refusal::NotPlatform))));
+    Ok(())
+}
+
 /// Its node's disk is new and full, or that node goes dark once a neighbour has heard of it.
 #[test]
 fn a_retraction_on_a_new_disk_ends_safety_though_its_node_can_save_nothing_or_goes_dark() -> Outcome
