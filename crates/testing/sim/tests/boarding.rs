@@ -219,3 +219,11 @@ fn no_part_of_a_string_is_safe_while_another_is_silent_barred_stopped_or_release
         assert!(holds(Story { is_a_string: true, ..story }).safe > 0);
     }
 }
+
+#[test]
+fn a_supervisor_answers_a_not_isolated_whose_id_the_platform_did_not_know() {
+    let unknown_id = Deny(0, 0, Denier::Keyless, Naming::LockoutId);
+    let acts = [(8, NewNodeKey(0)), (3, NextJob(0, Change::Unchanged, 0)), (3, unknown_id)];
+    holds(story(1_400_020_870, Shape::Pair, &[Source::OpcUa, Source::Mqtt], &acts));
+    holds(Story::drawn(1_400_020_870));
+}

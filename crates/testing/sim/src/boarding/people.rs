@@ -124,15 +124,20 @@ impl People {
             Denier::Signer => signed(nodes, host, &[TECHNICIAN], request)
                 .filter(|it| it.consent.as_ref().is_some_and(|it| it.turbine.is_some()))?,
         };
-        let record = &mut truth.turbines[turbine];
         let id = match nodes.ask(host, request)? {
             Ok(call) => {
                 self.calls.push(call);
                 Some(call.id)
             }
             Err(ProposeError::Disk(_)) => None,
+            Err(ProposeError::UnknownId) => {
+                let own = truth.turbines.iter_mut().filter(|it| it.platform() == host);
+                own.for_each(|it| it.may_have_been_denied = true);
+                return None;
+            }
             Err(_) => return None,
         };
+        let record = &mut truth.turbines[turbine];
         // Whichever node has taken it, and whoever said it, the order owes it a bar.
         record.denials.push(Denial { id, ..Denial::new(Some(by), host, nodes.now()) });
         Some(())

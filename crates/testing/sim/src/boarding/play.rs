@@ -208,6 +208,7 @@ impl Play<'_> {
         let platforms = if record.moves.is_empty() { 0..1 } else { 0..2 };
         self.needs_a_person[turbine]
             || record.has_a_strangers_bar
+            || record.may_have_been_denied
             || self.has_forgotten[platforms].contains(&true)
     }
 

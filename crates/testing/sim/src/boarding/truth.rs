@@ -54,6 +54,8 @@ pub struct Record {
     retractions: Vec<Hash>,
     /// One of those was granted at a node that had never been its platform.
     pub has_a_strangers_bar: bool,
+    /// Its platform refused a person's NOT isolated for an id that it did not know, and so doubts all its turbines.
+    pub may_have_been_denied: bool,
     /// By host.
     pub ears: Vec<Ear>,
     /// When the bridge was last dead, or shut out by its node.
@@ -174,6 +176,7 @@ impl Truth {
                 denials,
                 retractions,
                 has_a_strangers_bar: false,
+                may_have_been_denied: false,
                 ears,
                 bridge_failed_at,
                 run,
