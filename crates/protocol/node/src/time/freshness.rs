@@ -57,6 +57,9 @@ pub const PROOF_WAIT: Duration = Duration::from_secs(25);
 const PROMPT_GAP: Duration = Duration::from_millis(500);
 /// For how many reads a node has the fleet hurry.
 const HURRIES: Pace = Pace { burst: 4, every: Duration::from_secs(20) };
+/// A resting fleet proves nearly every other read within this time. The few that are left would wait
+/// a whole rest more for some late round blocks, so the fleet hurries for those too.
+const UNHURRIED_FOR: Duration = Duration::from_secs(5);
 /// Of each kind. Older evidence would have lapsed, or been outdone, by the time it came back.
 const EVIDENCE_MAX: usize = (CURRENT_FOR.as_millis() / PROMPT_GAP.as_millis()) as usize;
 /// Evidence is looked for from so far below the first round that is not ordered.
@@ -85,6 +88,8 @@ pub(crate) struct Freshness {
     awaited_until: Duration,
     /// When the latest read came for which the fleet is to hurry.
     hurried_at: Option<Duration>,
+    /// When the oldest waiting read came for which the node had no hurry left.
+    unhurried_at: Option<Duration>,
     hurries: Allowance,
 }
 
@@ -124,6 +129,7 @@ impl Freshness {
             asked_at: None,
             awaited_until: now,
             hurried_at: None,
+            unhurried_at: None,
             hurries: Allowance::default(),
         }
     }
@@ -187,6 +193,11 @@ impl Freshness {
         if self.hurried_at < Some(asked_at) && self.hurries.take(now, HURRIES) {
             self.hurried_at = Some(asked_at);
         }
+        if self.hurried_at < Some(asked_at)
+            && self.unhurried_at.is_none_or(|at| Some(at) < self.proven)
+        {
+            self.unhurried_at = Some(asked_at);
+        }
     }
 
     fn waiting_read(&self, now: Duration) -> Option<Duration> {
@@ -215,6 +226,15 @@ impl Freshness {
         it: Footing,
         rng: &mut impl Rng,
     ) -> Option<FreshnessNonce> {
+        let overdue = self.unhurried_at.take_if(|at| now >= *at + UNHURRIED_FOR);
+        if it.is_idle
+            && it.members > DIRECT_MEMBERS_MAX
+            && overdue.is_some()
+            && self.proven <= overdue
+        {
+            // The last nonce may have been carried already, and would wake nobody.
+            (self.hurried_at, self.marked) = (self.hurried_at.max(overdue), None);
+        }
         let missed = self.round_blocks_missed(it.frontier);
         let has_no_round_block = !it.signs || it.is_idle || missed > 0;
         // The lists of a large fleet name only the first quorum, which differs from round to round.
