@@ -226,5 +226,5 @@ fn amending(changes: &Amendment, subject: Subject) -> Subject {
         crews: names(changes.crews.iter().map(|it| &it.name).collect(), &changes.remove_crews),
         people: names(changes.people.iter().map(|it| &it.name).collect(), &changes.remove_people),
     };
-    Subject { changes: words::amendment(changes), rows: Some(rows), ..subject }
+    Subject { changes: words::recorded_amendment(changes), rows: Some(rows), ..subject }
 }

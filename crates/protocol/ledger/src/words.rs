@@ -191,6 +191,11 @@ pub fn amendment(changes: &Amendment) -> Vec<String> {
     amendment_by(Edition::Rules8, changes)
 }
 
+/// For a decision's record. A record must never change, and does not say under which rules it was made.
+pub fn recorded_amendment(changes: &Amendment) -> Vec<String> {
+    amendment_by(Edition::Rules7, changes)
+}
+
 pub(crate) fn amendment_by(edition: Edition, changes: &Amendment) -> Vec<String> {
     let or_none = |name: &Option<String>| name.clone().unwrap_or("none".into());
     let turbines = changes.turbines.iter().map(|it| {
