@@ -7,10 +7,14 @@ The rig had only the MQTT bridge, so we added an OPC UA bridge with two turbines
 |---|---|---|---|---|
 | b86f5de8 before its rebase, `dev` | 834511383 | Local | 50 passed, **1 failed** | 11.9 s |
 | The same | 260810223 | Geostationary | 51 passed | 16.3 s |
+| 57421440, `dev` | 571921397 | Geostationary | 51 passed | 16.6 s |
 
 **The failure was in the guide.** It said that every plant gives a fresh report by itself after the move to rules 8, and the new probe asked that of OPC UA. But that bridge counts a `true` after a retraction only if it has read a `false` since,
 and the move looks like any retraction. The turbine stayed unsafe, which is the safe side. To exempt the move, the bridge would have to know that no real NOT isolated lay under it. We left the bridge alone.
 The guide now has the operator report such a turbine once, and the probe asks that the turbine is unsafe before that and safe after. The next lockout then needs no operator.
+
+**A late change reworded past records.** 57421440 gave rules 8 a truer text for a turbine's row, and a record's `changes` took that text whatever its rules. The pinned folder of 0.3.0 then gave another answer than it had, and two releases served different orders.
+The runs above change no register, and missed it. Two cases of `released.py` caught it. Records keep the old text again (c26d06df), so a record of rules 8 can still say that a turbine "does NOT need its word", which has no effect there.
 
 ## Following the guide
 
