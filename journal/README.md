@@ -249,6 +249,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 
 - [Where the time goes](design/where-the-time-goes.md)
 - [In turn with 0.3.0](design/in-turn-with-0.3.0.md)
+- [No hangover](design/no-hangover.md)
 - [Real weather at 480](design/real-weather-at-480.md)
 - [The baseline](design/baseline.md)
 - [Satellite links without netem](design/link-emulator.md)

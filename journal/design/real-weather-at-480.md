@@ -21,6 +21,6 @@ Each row is one run on a machine of 32 cores (AMD EPYC) that ran nothing else, s
 - **Forkers stalled one machine in both releases.** Our first guess was that the batched checks of 0.4.0 had caused the stall, and the run of 0.3.0 refuted that guess.
   Both runs broke the lab's checks `one order`, `one observed state` and `answers are kept`. The examples that we saw, which are of 0.3.0's run, were of nodes that ended one entry behind and of a proposal that was still pending.
   We did not keep the examples of the other run. [Forkers on a short processor](forkers-on-a-short-processor.md) has a cause. The run of 5bd671ce has that fix and other savings of processor, on another host, so it does not say which of those ended the stall.
-- **The end of an outage costs more than the outage.** After `provider-outage` the p50 was 21.8 s, against 11.5 s during the outage, and each node sent 1,353 kbit/s over 60 links. Nobody has traced that.
+- **The end of an outage costs more than the outage.** After `provider-outage` the p50 was 21.8 s, against 11.5 s during the outage, and each node sent 1,353 kbit/s over 60 links. [No hangover](no-hangover.md) later traced that in the simulator.
 - **`overlapping` still fills the machine**, at 0.057 of a core for each node. Its slowest return took 65 s, where 0.3.0's took 97.
 - In the fade of `fade-third`, the p99 age of an update is still over a minute.
