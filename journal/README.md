@@ -243,6 +243,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [The promises of 0.2.0](design/the-promises-of-0.2.0.md)
 - [The promises of 0.3.0](design/the-promises-of-0.3.0.md)
 - [The promises of 0.4.0](design/the-promises-of-0.4.0.md)
+- [The promises of 0.4.0, checked again](design/the-promises-of-0.4.0-again.md)
 - [Which limits are limits](design/which-limits-are-limits.md)
 
 ## Measuring

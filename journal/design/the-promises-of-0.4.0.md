@@ -1,6 +1,6 @@
 # The promises of 0.4.0
 
-This is a first check from outside, of 5b3c5b91 in the `dev` profile. It must be repeated on the last code.
+[The second check](the-promises-of-0.4.0-again.md) is of the last code. This is the first check from outside, of 5b3c5b91 in the `dev` profile.
 
 [The list](../../tests/outside/PROMISES.md) was read again against the manual. L6, L14, D9 and T2 changed, and L17 to L19 and T10 to T12 are new. A new site, `control_room`, checks T10 and T11.
 Whoever did this wrote [the whole wait](the-whole-wait.md), so L17 and L18 still need a stranger.
