@@ -83,6 +83,7 @@ A seed is a poor guard, because a change to the drawing silently gives the seed 
 | OPC UA: a Bad value in place of a null | Yes. The old case can't be played, since the test's server refuses a Good null for a boolean. |
 | OPC UA: a lone source that reads a neighbour's boolean, and a service level of 0 | Yes. The first still forbids a permit, and no longer wants a retraction for a `false` that nobody reads. The second became two cases. |
 | `busy_keys.rs`, the upgrade's OPC UA probe, and the muster's rule for a later lock | Yes. The muster's new rule lacked a forgery, and has one now. |
+| `a_retraction_stands_until_the_plant_names_it…` | Yes, and stricter. It now counts a bare `false` as the bridge does, where it had passed by a race. |
 | The demo's refusal, which may now name either of two locks | Slightly looser, and right: the two locks are ordered either way. |
 
 The reading of `time_step_ms` found nothing. Another reader then found a ratchet of the clock in it, which was mended in 3f5dea91.
