@@ -227,3 +227,12 @@ fn a_supervisor_answers_a_not_isolated_whose_id_the_platform_did_not_know() {
     holds(story(1_400_020_870, Shape::Pair, &[Source::OpcUa, Source::Mqtt], &acts));
     holds(Story::drawn(1_400_020_870));
 }
+
+/// Only the log of observed state fails in those two seconds. A real node restarts for either log.
+#[test]
+fn a_fleet_settles_after_a_briefly_full_disk_and_a_backup_that_is_restored_twice() {
+    let acts =
+        [(0, FillDisk(1)), (2, FreeDisk(1)), (20, BackUp(0)), (20, Restore(0)), (10, Restore(0))];
+    holds(story(1_400_050_297, Shape::Pair, &[Source::Mqtt], &acts));
+    holds(Story::drawn(1_400_050_297));
+}

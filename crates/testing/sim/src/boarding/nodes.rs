@@ -180,7 +180,11 @@ impl Nodes {
         let machine = &mut self.fleet.hosts[host];
         machine.pause(false);
         (machine.disk_is_full, machine.disk_lag) = (false, Duration::ZERO);
-        let Some(node) = machine.node().filter(|it| it.has_log_failed()) else { return false };
+        let has_replica_failed = machine.replica().is_some_and(|it| it.disk_failure().is_some());
+        let Some(node) = machine.node().filter(|it| it.has_log_failed() || has_replica_failed)
+        else {
+            return false;
+        };
         let owed = node.owed_and_unsaved();
         self.crash(host);
         self.folders[host].owed.extend(owed);

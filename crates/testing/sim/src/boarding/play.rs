@@ -226,7 +226,11 @@ impl Play<'_> {
     ) -> Result<(), Breach> {
         match self.wait(span, is_so)? {
             true => Ok(()),
-            false => Err(self.breach(Rule::NeverSafe, format!("it took over {span:?} for {what}"))),
+            false => {
+                let unsettled = self.nodes.fleet.unsettled(&BTreeSet::new());
+                let why = unsettled.map_or(String::new(), |why| format!(": {why}"));
+                Err(self.breach(Rule::NeverSafe, format!("it took over {span:?} for {what}{why}")))
+            }
         }
     }
 
