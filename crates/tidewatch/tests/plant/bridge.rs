@@ -534,6 +534,11 @@ fn a_retraction_stands_until_the_plant_names_it_whatever_restarts() {
             }
         }
         let retraction = is_ordered(false);
+        // A bare `false` retracts, and is also counted as malformed.
+        if plant_says == Some("false") {
+            dropped += 1;
+            until("the count", || plant.value("p001/mqtt/malformed") == dropped);
+        }
 
         // As a broker that crashed would bring it back.
         drop(bridge);
