@@ -6,7 +6,9 @@ use serde_json::Value;
 use tidewatch_client::Client;
 
 use crate::http::Caller;
-use crate::support::{Fleet, Process, lockout, output_of, own_address, repository, until};
+use crate::support::{
+    Fleet, Process, eventually, lockout, output_of, own_address, repository, until,
+};
 
 fn promtool() -> Command {
     let mut promtool = Command::new("promtool");
@@ -107,8 +109,11 @@ fn a_node_serves_every_metric_that_the_alerts_and_the_dashboard_use() {
     let fleet = Fleet::live(1);
     Caller::operator(&fleet, 0).grant(lockout("T1"));
     let scrape = || Caller::outsider(&fleet, 0).get("/metrics").text;
-    until("the decision to be timed", || scrape().contains("time_to_order_seconds_count 1\n"));
-    let metrics = scrape();
+    // A live node rightly gives no count of alarms while it is unsure of them.
+    let awaited = ["time_to_order_seconds_count 1\n", "\ntidewatch_alarms_current 1"];
+    let metrics = eventually("the decision to be timed, and the alarms to be current", || {
+        Some(scrape()).filter(|metrics| awaited.iter().all(|it| metrics.contains(it)))
+    });
     for name in ["tidewatch_position ", "tidewatch_lockouts ", r#"tidewatch_state{state="live"} "#]
     {
         let value = metrics.lines().find_map(|line| line.strip_prefix(name)?.parse().ok());
