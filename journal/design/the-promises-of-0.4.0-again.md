@@ -30,7 +30,7 @@ The cost is that `gale` checks only one code of refusal, `work_stopped`. A last 
 
 ## The runs
 
-Every seed is fresh. Until the last code, other work kept the machine's 32 cores at a load of 40 to 220.
+Every seed is fresh, and c26d06df is the last code. The builds are `release` unless a row says `dev`. These runs and other work kept the machine's 32 cores at a load of 40 to 220.
 
 | Commit | Seed | What was played | Calls | Held | Broken or blind |
 |---|---|---|---|---|---|
@@ -43,6 +43,11 @@ Every seed is fresh. Until the last code, other work kept the machine's 32 cores
 | 3f5dea91 | 789302126 | `gale`, 13 nodes | 96,633 | 49 | 0 |
 | 3f5dea91 | 180734983 | 13 nodes with a register, 12 of the faults, `worksite control_room persons` | 136,811 | 84 | 0 |
 | 3f5dea91 | 581614135 | `mqtt opcua refounding upgrade` | | 68 | 0 |
+| c26d06df, `dev` | 392578811 | `gale`, 13 nodes, and `demo amnesia clocks interests historian` | 97,675 | 73 | 0 |
+| c26d06df, `dev` | 922601678 | 13 nodes with a register, 22 of the faults, `persons worksite control_room mqtt opcua retention` | 172,024 | 111 | 0 |
+| c26d06df, `dev` | 230930476 | 13 nodes with no register, the other 21 faults, `refounding upgrade office liars captured narrows` | 123,897 | 185 | 0 |
+| c26d06df | 474036079 | **80 nodes** with a register, 6 of the faults, on links with no delay | 194,903 | 50 | 0 |
+| c26d06df | 819111195 | `guests` with a register | | Not counted | The site died, see below |
 
 Calls are those of the main fleet, or of `gale`.
 
@@ -51,7 +56,8 @@ Calls are those of the main fleet, or of `gale`.
 | Promise | What happened | Verdict |
 |---|---|---|
 | C5 | 34 s after its disk was damaged, a live node answered one withdrawal with 503 `history_missing`. The target was another node's proposal, 1 s old. The status showed no gap 0.1 s before and just after. That was 1 write of 108,493. | **Open, and not traced.** It is a refusal and no wrong answer. The check was not changed. |
-| C9, C16 | With a register, a vessel on 64 kbit/s kept falling back on checkpoints, and twice had no host for a minute. The site `guests` then died. The load was about 200, and the plants' reports raised the site's decisions to about 350 a minute. | Open. With no register the site was clean. |
+| C9, C16 | With a register, a vessel on 64 kbit/s kept falling back on checkpoints, and twice had no host for a minute. The site `guests` then died. The machine's load was up to 200, and the plants' reports raised the site's decisions to about 360 a minute. On the last code it happened again: one vessel gave no permit within a minute, three times, though both stayed within 26 s of the order. | **Open.** Both records end early, so they were judged only in part. With no register the site held. A scratch copy with a twentieth of the reports, about 100 decisions a minute, got every permit, so the rush is the likely cause. That run had less load too. The site's own load was not changed. |
+| C16 | In that scratch run, a vessel had no new host 15 s after its host was cut off. | **Open**, and a known issue already. The run's other 49 checks held. |
 | D17 | The story `repeats` began at a node that lacked 10,000 entries after the story before it. That node answered a new idempotency key with 503, as the API's manual says. | The story was wrong. It now waits until that node has the whole order, and its probes are unchanged. |
 | B4, O13 | In the end five nodes showed another digest than the first eight, with equal values. The digests had been read one node at a time, over 17 s. All 13 had agreed 15 s earlier. The files' dates show that one node wrote a record at that moment, and that the others took it in within a second. | The check was wrong, since a node writes hidden records of its own. The digests are now read together, and a new forgery covers them. A second model read that change. |
 | C5, blind | That change moved the last statuses into the seconds that one forgery uses. | The forgery now comes after the whole record, and the same record rejects it. |
@@ -84,6 +90,7 @@ A seed is a poor guard, because a change to the drawing silently gives the seed 
 | OPC UA: a lone source that reads a neighbour's boolean, and a service level of 0 | Yes. The first still forbids a permit, and no longer wants a retraction for a `false` that nobody reads. The second became two cases. |
 | `busy_keys.rs`, the upgrade's OPC UA probe, and the muster's rule for a later lock | Yes. The muster's new rule lacked a forgery, and has one now. |
 | `a_retraction_stands_until_the_plant_names_it…` | Yes, and stricter. It now counts a bare `false` as the bridge does, where it had passed by a race. |
+| The scrape in `monitoring.rs`, and the simulator's restart after a failed log of observed state | Yes, by reading. Neither changes an assertion. |
 | The demo's refusal, which may now name either of two locks | Slightly looser, and right: the two locks are ordered either way. |
 
 The reading of `time_step_ms` found nothing. Another reader then found a ratchet of the clock in it, which was mended in 3f5dea91.
@@ -91,4 +98,5 @@ The reading of `time_step_ms` found nothing. Another reader then found a ratchet
 ## What was not examined
 
 No run examined B15 to B18, D25, C14, N1 to N4, O28, S7 or T12. A promise counts as examined once one check names it, and that check may cover only a part of the promise.
+`gale` ran at 48 nodes only before the last code. On the last code each fault was played with a register or without, and not both ways.
 `gale` has no liar, no bridge, no proving, no override and no change of the register, so stops and groups were not tried beside those.
