@@ -1,6 +1,6 @@
 # The upgrade to 0.4.0
 
-Each run is `tests/outside/node_by_node.py` with `--kills all`: 13 real processes under load, from the package of 4959347a to rules 8, with a vessel out of reach throughout and a platform that misses the change.
+Unless its row says otherwise, each run is `tests/outside/node_by_node.py` with `--kills all`: 13 real processes under load, from the package of 4959347a to rules 8, with a vessel out of reach throughout and a platform that misses the change.
 The rig had only the MQTT bridge, so we added an OPC UA bridge with two turbines. One is started just as its platform is upgraded.
 
 | Code | Seed | Links | Checks | Longest wait for a decision |
@@ -8,6 +8,10 @@ The rig had only the MQTT bridge, so we added an OPC UA bridge with two turbines
 | b86f5de8 before its rebase, `dev` | 834511383 | Local | 50 passed, **1 failed** | 11.9 s |
 | The same | 260810223 | Geostationary | 51 passed | 16.3 s |
 | 57421440, `dev` | 571921397 | Geostationary | 51 passed | 16.6 s |
+| c26d06df, `dev`, 28 nodes, `--kills some` | 34440249 | Geostationary | 51 passed | 16.7 s |
+| c26d06df, `release`, by `scripts/try-upgrade` | 218077502 | Geostationary | **No verdict.** It settled, but we stopped it for want of time before the checks ran. | 23.3 s |
+
+On c26d06df the pinned folders of disks 8, 9 and 10 open whole, and the eight cases that need the program of 0.3.0 hold.
 
 **The failure was in the guide.** It said that every plant gives a fresh report by itself after the move to rules 8, and the new probe asked that of OPC UA. But that bridge counts a `true` after a retraction only if it has read a `false` since,
 and the move looks like any retraction. The turbine stayed unsafe, which is the safe side. To exempt the move, the bridge would have to know that no real NOT isolated lay under it. We left the bridge alone.
