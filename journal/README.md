@@ -266,5 +266,6 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [The rounds of lists on 480 real processes: every run](design/lists-at-480.md)
 - [Beyond one machine: a power cut, 2,000 nodes, and 480 with processor to spare](design/beyond-one-machine.md)
 - [Power cuts of 0.4.0](design/power-cuts-of-0.4.0.md)
-- [Two thousand: what grew with the roster, and why a fade still collapses it](design/two-thousand.md)
+- [Two thousand: what grew with the roster, and how a fade collapsed it](design/two-thousand.md)
+- [A fade among 2,000: totals of totals, false forgeries and false loners](design/a-fade-among-two-thousand.md)
 - [In turn with earlier releases](design/in-turn-with-earlier-releases.md)

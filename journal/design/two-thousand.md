@@ -1,5 +1,7 @@
 # Two thousand
 
+> [A later entry](a-fade-among-two-thousand.md) finds the causes of the collapse, and ends it.
+
 ## The questions
 
 [2,000 nodes collapsed in a calm](beyond-one-machine.md#2000-collapses-in-a-calm) before 0.2.0, and have not been run since.
