@@ -110,7 +110,7 @@ Forty seconds after the return, the mean node still had 57 links. We did not tra
 
 We also played `provider-outage` among 120 real processes, on the fresh seed 97845210. The two runs shared a busy machine at the same time, and both were valid and held 12 promises.
 
-| Real, 120 nodes | Before (2f9a5322) | After (eb6ed023, which has other changes too) |
+| Real, 120 nodes | Before (2f9a5322) | After (a build of eb6ed023 or shortly after, which has other changes too) |
 |---|---|---|
 | p99: whole run; in the outage; after the return | 13.0; 15.6; 5.9 | 11.1; 11.1; 5.2 |
 | Links, mean and most: outage; return | 31, 39; 32, 37 | 29, 37; 31, 38 |

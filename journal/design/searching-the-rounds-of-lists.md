@@ -39,3 +39,24 @@ left a node that was not live: 100031049526, 100031050668, 100031051512 and 1000
 In both, the liar had restarted and so forked. Most members held its signature on a body that they had not taken, while two had gone on to the next round. In the seed where we saw their views, they had a quorum with another beat of the liar's.
 `Sums::choose` drops a known forker's further beats unless a list names them, so the rest can never complete that round. One fleet stayed halted with the liars stopped.
 a743d995 checks such a beat if it answers a stalled round. It went into 0.2.0 untested, as e89d580b, and [has a test now](../bugs/in-0.2.0/K27-the-cure-of-a-halt-had-no-test.md). A lying neighbour could then add 16 sums to that round with each answer.
+
+## On release 0.4.0
+
+These searches ran on fresh seeds, beside other work. The goals were 50,000 stories of each oracle of boarding and 30,000 fleets, and **none was reached**. No order split, and no answer was wrongly safe.
+
+| Search | Seeds from | On 2f9a5322 | On 4060da57 | Failed |
+|---|---|---|---|---|
+| `boarding`, with stops and strings | 1400000000 | 10,400 | 18,600 | 3 |
+| `swarm --isolations` | 41000000 | 95 | 175 | None |
+| `swarm` | 100410000000 | 2,700 | 4,950 | None |
+| `swarm --liars` | 100420000000 | 1,590 | 2,910 | 1, and 1 more was outrun |
+
+| Seed | What happened |
+|---|---|
+| 1400020870 | A platform refused a NOT isolated for a lockout's id that it did not know, and so doubted all its turbines, as the manual says. The judge expected the plant alone to restore the other turbine. It now expects a supervisor to. Pinned. |
+| 1400050297 | A disk was full for two seconds, and only the log of observed state failed. A real node restarts for that, and the story's node did not, so its observed state stayed behind. The story now restarts it. Pinned. |
+| 1400151543 | **Not traced.** In a chain of five, after a new key, three NOT isolated reports, four stops, two cuts and two crashes, a supervisor's report did not make every node say safe within 25 s. |
+| 100420150017 | Thirteen members on two satellite hops lost 7% of their packets, and had no vote to spare. They ordered a backlog of about 700 proposals 4 s too late. The order moved throughout, so we take this for the known slowness of long backlogs. |
+
+Half of the 12,150 fleets had changes of address, and none of those stalled or left a node behind. The earlier rate, of about one fleet in a thousand, would have given about twelve.
+We did not trace the earlier seeds, so we can't say which change ended those stalls. These fleets have at most 24 members, and so test none of [the rules for larger fleets](no-hangover.md).
