@@ -250,6 +250,8 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 
 - [Where the time goes](design/where-the-time-goes.md)
 - [In turn with 0.3.0](design/in-turn-with-0.3.0.md)
+- [The figures of 0.4.0, and where its time goes](design/the-figures-of-0.4.0.md)
+- [Figures from before 0.4.0](design/figures-before-0.4.0.md)
 - [No hangover](design/no-hangover.md)
 - [Real weather at 480](design/real-weather-at-480.md)
 - [The baseline](design/baseline.md)

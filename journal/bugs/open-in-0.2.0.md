@@ -32,7 +32,7 @@ under which this journal has its account. An item with no test that is expected 
 - Once in over a thousand runs of one case, a node that was put back from a backup was not live after 90 s. The cause is unknown †.
 - Dozens of forkers together can sign [a fork bomb](../../docs/design/safety.md#10-forks) that stalls rounds for longer, and takes more memory, than any useful bound. One forker with accomplices can cost a node 90 s of waiting in an epoch (`nor_can_a_forker_with_an_accomplice`).
 - On a crowded machine the console once failed to show a permit. The cause is unknown †.
-- Among 480 on 0.06 of a core each, the p99 to final [misses its goal](../../docs/performance.md#decisions) in every scenario. It is up to two minutes when faults overlap, and one while 159 fork †.
+- Among 480 on 0.06 of a core each, the p99 to final [misses its goal](../design/figures-before-0.4.0.md#decisions) in every scenario. It is up to two minutes when faults overlap, and one while 159 fork †.
 - When every first uplink of 480 fails at once, on 0.06 of a core each, the next verdict took 53 s for a goal of 20, and not every node was live again within 50 s. Among 120 it takes 11 s. The scenario `provider-outage` holds that goal.
 - When two thirds of the platforms go behind NAT in one instant, proposals of the next few seconds take up to 24 s †.
 - About one simulated fleet in a thousand whose paths change does not settle in two minutes. Twice the whole fleet had stalled, once of those with every link up. In others one or two nodes did not catch up, such as a newcomer to a fleet that had nearly all moved. All are untraced, and none broke a rule of safety (paths-at-size †).
@@ -41,7 +41,7 @@ under which this journal has its account. An item with no test that is expected 
 - In one simulated fleet of some 3,500, a node that came back lacked a flooding liar's own keys for over two minutes. No honest member's were late (flooded-1 †).
 - Decisions can take over 1.5 times as long as in the calm with two thirds of the platforms behind symmetric NAT, or with eight of 30 behind one gateway. The scenarios `cgnat-symmetric` and `one-uplink-farm` hold that goal, and each met it in its last run among 120. A fleet in which most platforms are behind gateways has few relays, and has not been tried.
 - Long backlogs at several members take over two minutes to order if most of the fleet has a vessel's uplink (returns-18).
-- A trend over an hour of a `fleet/` key that every member writes takes [17 s](../../docs/performance.md#reads) among 480, where the goal is 0.2. One of the busiest key over a day takes 1.3 s, for a goal of 1 (an-index-by-author †).
+- A trend over an hour of a `fleet/` key that every member writes takes [17 s](../design/figures-before-0.4.0.md#reads) among 480, where the goal is 0.2. One of the busiest key over a day takes 1.3 s, for a goal of 1 (an-index-by-author †).
 - A node that returns on a faded link behind a deep queue can miss its two minutes. Two of eight did in one simulated run, which a byte more in one message tells from a run that holds (returns-9 †).
 - No node is live while a round takes over about 12 s, or 8 s in a large fleet, so returns then miss their two minutes. Lockouts can still be [read with `proof_wait`](../../docs/reference/api.md#when-a-node-answers). That has happened at 480 real processes in the worst weather, on a machine that was short of processor (returns-21).
 - Nor is any node live while a close election has held up the order for over 25 s, though it hears every other. It can't then know that nothing is final elsewhere (returns-12 †).

@@ -51,6 +51,19 @@ From 64 up, lists are 0.3 to 0.8 s slower than bb6666a's rounds on these calm li
 The library's row at 480 is still the earlier run: we had no 30 GB to spare. Tidewatch's first run at 480 was killed when the machine,
 busy with other work, ran out of memory. The row is the second run, of the same seed.
 
+## Again, with 0.4.0
+
+Tidewatch is ee5b466d. The library ran afresh with the same tuning and seeds, except at 480, which is still the earlier run. All figures are simulated.
+
+| Members | `aleph-bft`: p50 s | p99 s, each seed | kbit/s out | Tidewatch: p50 s | p99 s, each seed | kbit/s out |
+|---|---|---|---|---|---|---|
+| 16 | 1.9 | 2.88, 2.81, 2.71 | **94** | **1.7** | **1.91, 1.99, 2.17** | 146 |
+| 64 | **2.6** | 3.84, 3.66, 3.75 | 461 | 3.2 | 4.03, 3.58, 3.82 | **123** |
+| 250 | 5.6 | 6.81 | 1,928 | **3.3** | **3.67** | **199** |
+| 480 | 18.5 | 22.64 | 2,000 | **3.4** | **3.75** | **277** |
+
+Little has moved, since the release's gains are in processor time and in faults, and this comparison has neither. At 64, two seeds' p99 is 0.3 to 0.4 s worse than before, and at 480 a node sends 7% more. We traced neither.
+
 ## How it was tuned
 
 The knob that matters is the least time between units. "Patient" also stops it from asking for and

@@ -16,7 +16,7 @@ That gives up the check of their hash. It would matter only if damage took the r
 
 Gaps that meet become one question, a trend takes all of a segment's gaps in one reading and asks four at once, and a read hurries the flush.
 
-**Results**, on a loaded machine, are in [performance.md](../../docs/performance.md#reads). The parts were built together, and not timed apart. Two rows come near that: a `fleet/` key uses no index, and went from 52 to 14 s by the folding alone.
+**Results**, on a loaded machine, are in [the older figures](figures-before-0.4.0.md#reads). The parts were built together, and not timed apart. Two rows come near that: a `fleet/` key uses no index, and went from 52 to 14 s by the folding alone.
 A drawn author has little to fold, and went from 1.4 to 0.04 s. The filling of gaps was not timed.
 
 **Wrong guesses.**
@@ -32,7 +32,7 @@ for a read that few nodes make.
 
 ## With and without it
 
-Of a real process that held a day of 420 authors, by [the manual's method](../../docs/performance.md#reads). Figures in brackets are of an earlier run, in which it held an hour.
+Of a real process that held a day of 420 authors, by [the manual's method](figures-before-0.4.0.md#reads). Figures in brackets are of an earlier run, in which it held an hour.
 
 | Seconds | Goal | With no index | With it |
 |---|---|---|---|

@@ -7,11 +7,11 @@ The command is `scripts/bench NODES`: real processes on geo, 5,000 updates a sec
 a minute, seed 1. It runs 75 s *steady*, cuts off 150 of every 480 (*cut* is the first 30 s, *apart*
 the next 45), and heals them (*rejoin*, 60 s). [The lab](../../docs/contributing/lab.md) defines each figure.
 
-To measure the baseline with today's lab:
+Today's lab writes settings that the baseline refuses, so measure the baseline with its own lab:
 
 ```sh
-git worktree add ../baseline eacc860 && (cd ../baseline && cargo build --release -p tidewatch)
-scripts/bench 480 --tidewatch ../baseline/target/release/tidewatch
+git worktree add ../baseline eacc860 && cd ../baseline
+cargo build --release -p tidewatch -p tidewatch-lab && scripts/bench 480
 ```
 
 One run at each size, on an otherwise idle virtual machine with 32 AMD EPYC cores. The runs at 48 and
