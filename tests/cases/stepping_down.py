@@ -137,7 +137,7 @@ def a_thin_link_steps_down_through_a_restart_and_up_again(fleet):
         for number in range(3):
             write(platforms[0], alarm=number)
             assert until(lambda number=number: shown(vessel, "p001/alarm").get("value") == number, LIVE_WITHIN_S)
-            assert shown(vessel, "p001/alarm")["quality"] == "good"
+            assert (alarm := shown(vessel, "p001/alarm"))["quality"] == "good", alarm
             time.sleep(6)
         with fleet.cut([vessel]):
             vessel.restart()

@@ -142,11 +142,11 @@ fn in_a_stall_isolation_is_unknown_within_a_minute() -> Outcome {
     Ok(())
 }
 
-/// `HEARTBEATS_MEMBERS=480` with `--nocapture` gives the figures of docs/performance.md.
+/// `HEARTBEATS_MEMBERS=480` with `--nocapture` prints the cost in a fleet of that size.
 #[test]
 fn heartbeats_take_a_small_part_of_a_link() -> Outcome {
     const SPAN_S: usize = 60;
-    let members = std::env::var("SIGNS_MEMBERS").map_or(MEMBERS, |it| it.parse().unwrap());
+    let members = std::env::var("HEARTBEATS_MEMBERS").map_or(MEMBERS, |it| it.parse().unwrap());
     let (mut fleet, taken) = (at_work(members)?, Arc::new(Mutex::new((0, 0))));
     for host in &mut fleet.hosts {
         let (taken, mut checked) = (taken.clone(), BTreeSet::new());
