@@ -13,3 +13,7 @@ Found by an independent tester of floods.
 **Cost.** Up to 32 MiB beside the key that was written last, until a minute after the last write.
 
 **What is left.** The case holds at four times the first cost, of the five that it allows, so it is played after the crowd of others.
+
+**In 0.4.0 the case failed once**, at 0.63 ms before and 3.72 ms after. On a quiet machine it stood at 4.7 to 4.8 times in three runs, and on a busy machine at 2.4 to 2.9, since load raises the first cost most.
+The later cost has not risen since the fix (3.6 ms then, 3.0 ms now). The first cost has fallen further (0.90 to 0.63 ms). The profile is flat: rewriting the writer's own cell, and the kernel's 29%.
+The tests' build now optimises `tidewatch-observed` fully, as a release does, which gave 4.1 and 4.6 times in two quiet runs. The case is unchanged, and so is the product. **It is still near its limit.** The real cure is a cell that a write need not rewrite.
