@@ -275,7 +275,7 @@ def operators_retraction_from_before_rules_7(fleet, is_said_first):
         by(fleet)(p4, "isolated", "T1", "--no-longer")
 
     def bring_in_rules_8():
-        until("all to be ready", lambda: all(it["rules"] == 8 for it in get(p1, "/v1/members")["members"]))
+        until("all to be ready", lambda: all(it["rules"] >= 8 for it in get(p1, "/v1/members")["members"]))
         fleet.motion(p1, "rules", 8)()
         until("rules 8", lambda: all(get(it, "/v1/members")["rules"] == 8 for it in nodes))
 
@@ -303,7 +303,7 @@ def dark_survivors_bar_from_before_rules_7(fleet, is_brought_first):
         until("its bar", lambda: any(kind == "doubt" for kind, _, _ in rosters.verdicts(p1)))
 
     def bring_in_rules_8():
-        until("p1 to be ready", lambda: get(p1, "/v1/members")["members"][0]["rules"] == 8)
+        until("p1 to be ready", lambda: get(p1, "/v1/members")["members"][0]["rules"] >= 8)
         fleet.motion(p1, "rules", 8)()
         until("rules 8", lambda: get(p1, "/v1/members")["rules"] == 8)
 

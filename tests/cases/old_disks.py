@@ -121,7 +121,7 @@ def operators_retraction_and_a_proving_from_before_rules_7(fleet, is_proved):
         after = get(p1, "/v1/lockouts/T1")["lockout"]["retraction"]
         by(fleet, "sam", "cat")(p1, "prove-dead", "T1", "--for", 240, "--after", after)
     by(fleet, "sam")(p1, "release", "T1")
-    until("all to be ready", lambda: all(it["rules"] == 8 for it in get(p1, "/v1/members")["members"]))
+    until("all to be ready", lambda: all(it["rules"] >= 8 for it in get(p1, "/v1/members")["members"]))
     fleet.motion(p1, "rules", 8)()
     until("rules 8", lambda: all(get(it, "/v1/members")["rules"] == 8 for it in nodes))
     by(fleet, "sam")(p1, "lockout", "T1"), by(fleet, "sam")(p1, "dispatch", "T1", "C2")

@@ -1,4 +1,4 @@
-"""Takes a fleet of an earlier release to this release, and then to rules 8.
+"""Takes a fleet of an earlier release to this release, and then to its rules.
 
     python3 released.py BIN_DIR CASE
     unshare -rn sh -c 'ip link set lo up; python3 released.py BIN_DIR_OF_THAT_RELEASE --pin VERSION'
@@ -24,7 +24,8 @@ from upgrades import PLATFORMS, VESSEL, Fleet, assert_holds_what_it_did, assert_
 ALL = [*PLATFORMS, VESSEL]
 PEOPLE = REGISTER["people.csv"] + "cat,C,controller,,\ncy,Y,controller,,\n"
 OF_THE_LEDGER = ["id", "turbine", "holder", "dispatch", "locks", "retraction"]
-RULES_OF = {"0.2.0": 6, "0.3.0": 7}
+RULES_OF = {"0.2.0": 6, "0.3.0": 7, "0.4.0": 8}
+RULES_NEWEST = 9
 
 
 def pinned(version):
@@ -36,7 +37,7 @@ def lockout_of(fleet, name, turbine):
 
 
 def found(program, scratch, version):
-    for name, text in (REGISTER | {"people.csv": PEOPLE}).items():
+    for name, text in (REGISTER | {"people.csv": PEOPLE, "crews.csv": REGISTER["crews.csv"] + "C3,\n"}).items():
         (scratch / name).write_text(text)
     words = ["fleet", "init", scratch / "fleet", "--nodes", "5", "--vessels", "1", "--register", scratch]
     subprocess.run([program, *words], check=True, capture_output=True)
@@ -85,13 +86,23 @@ def answers(fleet):
     }
 
 
+def board_and_start_a_roll_call(fleet):
+    """Gives the turbines that are then safe. Bo is aboard T1, which is NOT isolated, and has been sighted there."""
+    fleet.run("p001", "lockout S5 --crew C3 @sam", "prove-dead S5 --for 720 --reason tested @sam @cat")
+    fleet.run("p001", "isolated T1 --no-longer")
+    fleet.run("p002", "roll-call start --reason drill @sam", "transfer bo --to T1 @sam")
+    until("both turbines to be safe", lambda: {"S5", "T9"} <= set(safe(fleet)))
+    return safe(fleet)
+
+
 def pin(program, version):
     with tempfile.TemporaryDirectory() as scratch:
         fleet = found(program, Path(scratch), version)
-        for turbine in "T1", "T9":
+        more = {"safe": board_and_start_a_roll_call(fleet)} if version == "0.4.0" else {}
+        for turbine in more.get("safe", ["T1", "T9"]):
             permit = fleet.get("p001", f"/v1/lockouts/{turbine}/permit")
             (fleet.folder / f"permit-{turbine}.txt").write_text(permit["code"])
-        then = answers(fleet)
+        then = answers(fleet) | more
         assert_one_order(fleet, ALL, then)
         time.sleep(2)
         fleet.kill(*PLATFORMS)
@@ -109,19 +120,23 @@ def safe(fleet):
     return fleet.get("p003", "/v1/lockouts")["safe_to_board"]
 
 
-def bring_in_rules_8(fleet, then, version):
+def bring_in_rules(fleet, in_force, rules):
     members = lambda name: fleet.get(name, "/v1/members")
-    until("all to be ready", lambda: [it["rules"] for it in members("p002")["members"]] == [8] * len(ALL))
-    is_warned = lambda line: "pass `rules 8`" in fleet.attempt("p002", line).stdout
-    assert members("p002")["rules"] == RULES_OF[version] and is_warned("status") and is_warned("doctor --dir p002")
-    assert not safe(fleet), "a turbine is safe to board under the earlier rules"
-    fleet.run("p002", "motion draft motion rules 8 --via p002")
+    until("all to be ready", lambda: [it["rules"] for it in members("p002")["members"]] == [RULES_NEWEST] * len(ALL))
+    is_warned = lambda line: f"pass `rules {RULES_NEWEST}`" in fleet.attempt("p002", line).stdout
+    assert members("p002")["rules"] == in_force and is_warned("status") and is_warned("doctor --dir p002")
+    fleet.run("p002", f"motion draft motion-{rules} rules {rules} --via p002")
     for steward in 1, 2:
-        fleet.run("p002", f"motion approve motion --key stewards/steward{steward}.key --genesis genesis.json")
-    fleet.run("p002", "motion propose motion")
-    until("rules 8", lambda: all(members(name)["rules"] == 8 for name in ALL))
-    fleet.run("p003", "lockout S3 @sam")
-    assert not is_warned("status") and not is_warned("doctor --dir p002")
+        fleet.run("p002", f"motion approve motion-{rules} --key stewards/steward{steward}.key --genesis genesis.json")
+    fleet.run("p002", f"motion propose motion-{rules}")
+    until(f"rules {rules}", lambda: all(members(name)["rules"] == rules for name in ALL))
+    fleet.run("p003", f"lockout S3{rules} @sam")
+    assert is_warned("status") == is_warned("doctor --dir p002") == (rules < RULES_NEWEST)
+
+
+def leave_the_rules_that_give_no_permit(fleet, then, version, rules):
+    assert not safe(fleet), "a turbine is safe to board under the earlier rules"
+    bring_in_rules(fleet, RULES_OF[version], rules)
     fleet.kill(*ALL)
     fleet.start(*ALL)
     fleet.await_live(*ALL)
@@ -140,23 +155,44 @@ def bring_in_rules_8(fleet, then, version):
     assert fleet.get("p003", "/v1/lockouts/T9/permit")["code"]
 
 
-def open_and_move_to_rules_8(fleet, then, version):
+def open_whole(fleet, then):
     fleet.start("p001")
     assert_holds_what_it_did(fleet, "p001", then)
     fleet.start(*ALL[1:])
     fleet.await_live(*ALL)
     until("the vessel's reading", lambda: fleet.get("p001", "/v1/observed?key=v001/dark")["values"])
-    bring_in_rules_8(fleet, then, version)
 
 
 def what_0_2_0_stored_opens_whole_and_moves_to_rules_8(program):
     with handed_over(program, pinned("0.2.0")) as (fleet, then):
-        open_and_move_to_rules_8(fleet, then, "0.2.0")
+        open_whole(fleet, then)
+        leave_the_rules_that_give_no_permit(fleet, then, "0.2.0", 8)
 
 
 def what_0_3_0_stored_opens_whole_and_moves_to_rules_8(program):
     with handed_over(program, pinned("0.3.0")) as (fleet, then):
-        open_and_move_to_rules_8(fleet, then, "0.3.0")
+        open_whole(fleet, then)
+        leave_the_rules_that_give_no_permit(fleet, then, "0.3.0", 8)
+
+
+def what_0_3_0_stored_moves_straight_to_the_newest_rules(program):
+    with handed_over(program, pinned("0.3.0")) as (fleet, then):
+        open_whole(fleet, then)
+        leave_the_rules_that_give_no_permit(fleet, then, "0.3.0", RULES_NEWEST)
+
+
+def what_0_4_0_stored_opens_whole_and_stays_safe_through_the_move_to_rules_9(program):
+    with handed_over(program, pinned("0.4.0")) as (fleet, then):
+        open_whole(fleet, then)
+        until("the turbines that were safe to be safe again", lambda: safe(fleet) == then["safe"])
+        bring_in_rules(fleet, RULES_OF["0.4.0"], RULES_NEWEST)
+        until("the same turbines to be safe under rules 9", lambda: safe(fleet) == then["safe"])
+        fleet.kill(*ALL)
+        fleet.start(*ALL)
+        fleet.await_live(*ALL)
+        assert_one_order(fleet, ALL, then)
+        until("the same turbines to be safe after a restart", lambda: safe(fleet) == then["safe"])
+        assert fleet.attempt("p001", "permit verify permit-T9.txt --genesis genesis.json").returncode == 0
 
 
 def a_permit_of_0_3_0_verifies_only_if_it_rests_on_a_word(program):
@@ -187,7 +223,7 @@ def a_fleet_of_0_3_0_is_upgraded_node_by_node(program):
             until("every add", lambda: all(count(name) == (step + 1) * len(ALL) for name in ALL))
             digests = lambda: {fleet.get(name, "/v1/status")["observed_digest"] for name in ALL}
             until("one digest at both releases", lambda: len(digests()) == 1)
-        bring_in_rules_8(fleet, then, "0.3.0")
+        leave_the_rules_that_give_no_permit(fleet, then, "0.3.0", 8)
         fleet.kill(*ALL)
 
 
@@ -224,6 +260,8 @@ def with_no_register_a_node_of_0_3_0_still_misses_the_dead_bridge_of_an_upgraded
 CASES = [
     what_0_2_0_stored_opens_whole_and_moves_to_rules_8,
     what_0_3_0_stored_opens_whole_and_moves_to_rules_8,
+    what_0_3_0_stored_moves_straight_to_the_newest_rules,
+    what_0_4_0_stored_opens_whole_and_stays_safe_through_the_move_to_rules_9,
     a_permit_of_0_3_0_verifies_only_if_it_rests_on_a_word,
     a_fleet_of_0_3_0_is_upgraded_node_by_node,
     with_no_register_a_node_of_0_3_0_still_misses_the_dead_bridge_of_an_upgraded_platform,

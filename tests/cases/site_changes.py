@@ -635,7 +635,7 @@ def not_isolated_that_rules_7_refused_is_not_forgotten_in_the_upgrade(site, trig
             site.end(node, signal.SIGTERM)
             site.start(node)
             site.await_live(node)
-        until("all to be ready", lambda: all(it["rules"] == 8 for it in site.get("/v1/members")["members"]))
+        until("all to be ready", lambda: all(it["rules"] >= 8 for it in site.get("/v1/members")["members"]))
         people.enact(site, "rules", 8)
         until("rules 8", lambda: situation(site, "T054")["lockout"]["retraction"])
     site.start_broker()

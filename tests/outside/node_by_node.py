@@ -21,7 +21,7 @@ from sites.common import comes_to, is_safe
 from upgrading import (
     away,
     begin_work,
-    bring_in_rules_8,
+    bring_in_new_rules,
     close_a_segment,
     granted,
     install,
@@ -55,7 +55,7 @@ def upgrade(trial, chosen):
         # By now the plant's bridge has long been heard again.
         time.sleep(READ_FOR_S)
         crews.expect_none_safe(office)
-        bring_in_rules_8(trial, office, late, chosen.kills)
+        bring_in_new_rules(trial, office, late, chosen.kills)
         crews.note_the_move()
         crews.expect_safe(crews.sound, "once its plant has answered the move to rules 8")
         time.sleep(READ_FOR_S)

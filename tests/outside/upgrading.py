@@ -173,25 +173,25 @@ def pass_rules(trial, office, watch, kills, rules):
 
 
 def is_warned(node):
-    """Whether `status` and `doctor` say that the fleet lacks rules 8."""
-    return [says(node, command, "pass `rules 8`") > 0 for command in ("status", f"doctor --dir {node.folder}")]
+    """Whether `status` and `doctor` say that the fleet lacks rules 9."""
+    return [says(node, command, "pass `rules 9`") > 0 for command in ("status", f"doctor --dir {node.folder}")]
 
 
-def bring_in_rules_8(trial, office, late, kills):
+def bring_in_new_rules(trial, office, late, kills):
     present = trial.fleet.others(trial.away)
-    trial.say("rules 8")
-    comes_to(trial, "new rules", "members shown as ready", lambda: says(office, "members", ready(8)), len(present))
-    trial.record.probe("new rules", "status and doctor ask for rules 8", is_warned(office), [True, True])
+    trial.say("rules 9")
+    comes_to(trial, "new rules", "members shown as ready", lambda: says(office, "members", ready(9)), len(present))
+    trial.record.probe("new rules", "status and doctor ask for rules 9", is_warned(office), [True, True])
     watch = Watch(trial, present)
     with away(trial, "late", late):
-        pass_rules(trial, office, watch, kills, 8)
+        pass_rules(trial, office, watch, kills, 9)
         trial.recover()
         granted(trial, office, kind="lockout", turbine=story_turbine(2))
         watch.is_over.set()
         trial.say(f"the longest wait for a decision was {watch.pause():.1f} s")
     trial.recover()
     for node in present:
-        comes_to(trial, "new rules", f"the rules at {node.name}", lambda: node.get("/v1/members").get("rules"), 8)
+        comes_to(trial, "new rules", f"the rules at {node.name}", lambda: node.get("/v1/members").get("rules"), 9)
     trial.record.probe("new rules", "status and doctor still ask for them", is_warned(office), [False, False])
 
 

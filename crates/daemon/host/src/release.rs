@@ -53,9 +53,10 @@ pub enum Item<'a> {
 
 pub const THIS: Release = Release {
     name: env!("CARGO_PKG_VERSION"),
-    // Formats 10 and 11 only append kinds of message and record, so older bytes read as they are.
+    // Formats 10 to 12 only append kinds of message and record, so older bytes read as they are.
     wire: &[Format { version: 11, translation: None }, WIRE_10],
     disk: &[
+        Format { version: 12, translation: None },
         Format { version: 11, translation: None },
         Format { version: 10, translation: None },
         Format { version: 9, translation: None },
@@ -98,8 +99,8 @@ impl Release {
     pub fn need_for_rules(&self, in_force: Rules) -> Option<String> {
         (in_force < self.rules).then(|| {
             format!(
-                "the fleet still judges by rules {in_force}, under which a NOT isolated can be overruled \
-                 or lost. Once its nodes are upgraded, have the stewards pass `rules {}`",
+                "the fleet still judges by rules {in_force}, which have faults that this release mends. \
+                 Once its nodes are upgraded, have the stewards pass `rules {}`",
                 self.rules
             )
         })

@@ -16,7 +16,7 @@ pub type Weight = u64;
 pub type Rules = u16;
 
 /// The newest that this code judges by, and those that a new fleet is founded on.
-pub const RULES_NEWEST: Rules = 8;
+pub const RULES_NEWEST: Rules = 9;
 /// Under older rules, a member may run release 0.3.0. That release hangs up once it learns of these rules, and until
 /// then it is not live and is sent no telemetry.
 pub const RULES_WITHOUT_0_3_0: Rules = 8;

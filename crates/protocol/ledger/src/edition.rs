@@ -11,6 +11,7 @@ pub(crate) enum Edition {
     Rules6,
     Rules7,
     Rules8,
+    Rules9,
 }
 
 impl Edition {
@@ -22,7 +23,8 @@ impl Edition {
         match rules {
             ..=6 => Edition::Rules6,
             7 => Edition::Rules7,
-            8.. => Edition::Rules8,
+            8 => Edition::Rules8,
+            9.. => Edition::Rules9,
         }
     }
 }

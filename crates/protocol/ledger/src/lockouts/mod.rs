@@ -132,14 +132,14 @@ impl Lockouts {
     pub fn make(&mut self, change: Change, position: u64, edition: Edition) {
         let hear = match edition {
             Edition::Rules6 => Lockouts::hear_by_rules_6,
-            Edition::Rules7 | Edition::Rules8 => Lockouts::hear,
+            _ => Lockouts::hear,
         };
         match change {
             Change::Put(mut lockout) => {
                 if self.on(&lockout.turbine).is_none_or(|it| it.id != lockout.id) {
                     match edition {
                         Edition::Rules6 => self.inherit_by_rules_6(&mut lockout),
-                        Edition::Rules7 | Edition::Rules8 => self.inherit(&mut lockout, position),
+                        _ => self.inherit(&mut lockout, position),
                     }
                 }
                 self.put(Lockout { changed_at: position, ..*lockout });
@@ -155,7 +155,7 @@ impl Lockouts {
             Change::Lift(lockout) => {
                 match edition {
                     Edition::Rules6 => self.lift_by_rules_6(&lockout.turbine),
-                    Edition::Rules7 | Edition::Rules8 => self.set_bar(&lockout.turbine, None),
+                    _ => self.set_bar(&lockout.turbine, None),
                 }
                 self.put(Lockout { changed_at: position, ..*lockout });
             }
@@ -243,7 +243,7 @@ impl Lockouts {
         let ids = id.unpadded();
         self.iter().filter(move |lockout| match edition {
             Edition::Rules6 => ids.contains(&lockout.id),
-            Edition::Rules7 | Edition::Rules8 => lockout.grants().any(|grant| ids.contains(&grant)),
+            _ => lockout.grants().any(|grant| ids.contains(&grant)),
         })
     }
 

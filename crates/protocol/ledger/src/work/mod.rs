@@ -817,7 +817,7 @@ impl Work {
         let &Case { time, edition, .. } = case;
         let lockout = self.lockouts.on(turbine).filter(|it| it.changed_at == position)?;
         let isolated = match edition {
-            Edition::Rules8 => self.basis_to_board(lockout, time)?,
+            Edition::Rules8 | Edition::Rules9 => self.basis_to_board(lockout, time)?,
             older => lockout.boarding_before_rules_8(older, time)?,
         };
         Some(Boarding { crew: lockout.aboard().crew?, people: self.permitted(lockout), isolated })
