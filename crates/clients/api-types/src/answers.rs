@@ -257,6 +257,9 @@ pub struct Record {
     /// that it was asked before its start, so an earlier try under that key may have another id. Both count.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_be_a_repeat: bool,
+    /// In the answer to a repeated idempotency key: the lockout or dispatch was granted, and has ended since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ended: bool,
     /// For a pending `isolated: false` or `stop_work`: no other node is known to have it, so they may still call the
     /// turbine safe. Warn the crew, and say it again at another node.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

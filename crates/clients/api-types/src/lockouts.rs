@@ -93,6 +93,13 @@ pub struct Lockout {
     /// The position of its last isolation report of `false`, which the next `true` must name as
     /// `after`. A refounding that counts as one adds 10^12 to it, and to all later ones.
     pub retraction: Option<u64>,
+    /// `retraction` is the lockout's own position, for a NOT isolated that its plant gave before it. A manual
+    /// report or a proving must name that position, and the plant need not.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub inherits_bar: bool,
+    /// A manual report then counts only while the plant is heard to bear it out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_a_plant: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -210,4 +217,7 @@ pub struct ForBridges {
     pub time: Time,
     /// The turbines with a retraction that nothing has answered, whether or not they are locked out.
     pub retracted: BTreeSet<String>,
+    /// The turbines that the order knows to have a plant. Left out before rules 9.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plants: Option<BTreeSet<String>>,
 }

@@ -46,6 +46,18 @@ impl Problem {
         }
     }
 
+    /// For a repeat of the idempotency key of a decision whose grant or stop is over.
+    pub fn ended(first: Hash) -> Problem {
+        let detail = format!(
+            "this repeats decision {first}, which was granted and has ENDED since, so it protects \
+             NOBODY now. Ask again, with a new idempotency key or none"
+        );
+        Problem {
+            conflicts_with: Some(first),
+            ..Problem::new(StatusCode::CONFLICT, "ended", detail)
+        }
+    }
+
     pub fn invalid(detail: impl Display) -> Problem {
         Problem::new(StatusCode::BAD_REQUEST, "invalid_request", detail)
     }

@@ -2,8 +2,8 @@
 
 use tidewatch_fleet::{Evidence, MemberId, MemberSet, Roster};
 use tidewatch_ledger::{
-    Act, Amendment, Decision, Doubt, Entry, Ledger, Proposal, Refusal, Request, Scope,
-    dispatch_made_with, split_reference, words,
+    Act, Amendment, Decision, Doubt, Entry, Ledger, Proposal, Refusal, Request, Safeguard, Scope,
+    Stop, dispatch_made_with, split_reference, words,
 };
 
 use super::{Outcome, Record, Rows, Subject};
@@ -59,6 +59,7 @@ impl Record {
             conflicts_with: None,
             renewal: None,
             may_be_a_repeat: false,
+            ended: false,
             only_here: false,
             late: Some(false),
         }
@@ -176,6 +177,12 @@ fn subject(
             Subject { member: Some(names.join(",")), ..none }
         }
         Decision::Announce(_) | Decision::Recall(_) | Decision::EndHold { .. } => none,
+        Decision::Reinstate(it) => match *it {
+            Safeguard::Stop(Stop { id, group, turbines, .. }) => {
+                Subject { stop: Some(id), group, turbines: Vec::from_iter(turbines), ..none }
+            }
+            Safeguard::Plants(turbines) => Subject { turbines, ..none },
+        },
         Decision::Forward(forward) => Subject { decision: forward.proposal.id(), ..none },
         Decision::Restore(restore) => Subject { grant: Some(restore.grant.id), ..none },
         Decision::Void(void) => {

@@ -2,6 +2,8 @@
 
 mod filling;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tidewatch_ledger::{self as ledger, Amendment, Role};
 use utoipa::ToSchema;
@@ -28,6 +30,9 @@ pub struct Turbine {
     /// Its strings and areas, 8 at most. They need rules 8. In a change, null keeps them and `[]` clears them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub groups: Option<Vec<String>>,
+    /// Only in a change, under rules 9: whether it has a plant. Null keeps that. A read lists them in `plants`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plant: Option<bool>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -67,6 +72,10 @@ pub struct Changes {
     pub remove_people: Vec<String>,
     pub domain: Option<String>,
     pub signing_origin: Option<String>,
+    /// For a change in several parts, under rules 9: whether each of these groups has all its turbines after
+    /// this part. A group that does not can't be locked out, until a later change says that it does.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub whole_groups: BTreeMap<String, bool>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -85,6 +94,13 @@ pub struct Register {
     #[serde(default)]
     #[schema(value_type = Option<Object>)]
     pub revisions: Option<ledger::Revisions>,
+    /// The turbines that have a plant, by a change of the register or by that plant's first report. A manual report
+    /// counts for these only while the plant is heard. Left out before rules 9.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plants: Option<Vec<String>>,
+    /// The groups that a change in several parts has yet to finish. Left out if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unfinished_groups: Vec<String>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -100,9 +116,10 @@ pub struct Offer {
 impl Register {
     /// Its rows, as the ledger holds them.
     pub fn rows(self) -> Result<Amendment, Unclear> {
-        let Register { turbines, crews, people, .. } = self;
-        Changes { turbines, crews, people, ..Changes::default() }
-            .amendment(Some(&Amendment::default()))
+        let Register { turbines, crews, people, plants, .. } = self;
+        let rows = Changes { turbines, crews, people, ..Changes::default() };
+        let plants = plants.into_iter().flatten().map(|it| (it, true)).collect();
+        Ok(Amendment { plants, ..rows.amendment(Some(&Amendment::default()))? })
     }
 }
 
@@ -113,7 +130,7 @@ impl From<&ledger::Turbine> for Turbine {
         let (latitude, longitude) = (f64::from(north) / MILLIONTHS, f64::from(east) / MILLIONTHS);
         let (needs_isolation, groups) =
             (Some(needs_isolation), Some(groups).filter(|it| !it.is_empty()));
-        Turbine { name, latitude, longitude, platform, needs_isolation, groups }
+        Turbine { name, latitude, longitude, platform, needs_isolation, groups, plant: None }
     }
 }
 

@@ -45,7 +45,7 @@ const FIND_OUT: &str = "See `tidewatch pending` and `tidewatch log` at this same
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Add your signature to drafts that someone made at this node. With no id, list those that wait.
+    /// Add your signature to drafts that someone made at this node, or to a proving or an override from any node. With no id, list those that wait.
     #[command(after_help = EXIT_CODES)]
     Sign {
         /// The drafts' ids.
@@ -256,7 +256,18 @@ impl Terms {
             };
             id = decision.to_string();
         }
-        self.propose(|_, _| Ok(json!({"kind": "withdraw", "decision": id}).into()))
+        let ask =
+            |_: &Lookup, _: Option<&str>| Ok(json!({"kind": "withdraw", "decision": id}).into());
+        // Of several people at one terminal, only one who signed the decision can withdraw it.
+        let owner_first = |client: &Client| {
+            let mut signers = self.keys.open(client)?;
+            let path = format!("/v1/decisions/{}?stale=true", print::segment(&id));
+            if let Some(Ok(record)) = (signers.len() > 1).then(|| client.get::<Record>(&path)) {
+                signers.sort_by_key(|it| !it.has_signed(&record));
+            }
+            Ok(signers)
+        };
+        self.propose_with(owner_first, self.idempotency_key.as_deref(), ask)
     }
 
     /// For a draft that has been ended at its node. Only the order can stop its signer's like at the others.
@@ -339,7 +350,7 @@ impl Terms {
             }
             Failure::Refused(problem) => {
                 // A node that has lost its disk refuses the repeat of what it had proposed.
-                if self.idempotency_key.is_some() {
+                if self.idempotency_key.is_some() && problem.code != "ended" {
                     eprintln!("NOTE: {nothing}.");
                 }
                 Ok(waiter.refused(&problem))
@@ -353,6 +364,9 @@ impl Terms {
                 return waiter.send_once_current(|| client.propose(&body, &key)).map_or_else(
                     settle,
                     |record| {
+                        if record.ended {
+                            return Ok(waiter.refused(&Problem::ended(record.id)));
+                        }
                         let Some(renewal) = record.renewal else {
                             // Only a read of a decision says whether it was late.
                             return match record.status {
@@ -543,7 +557,12 @@ impl Waiter {
         }
         if draft.decision.is_none() {
             let needs = print::plain(&draft.needs.join(" and "));
-            eprintln!("WAITING for {needs} to sign at this node: tidewatch sign {id}");
+            let place = if draft.request.decision.is_countersigned() {
+                "at any node"
+            } else {
+                "at this node"
+            };
+            eprintln!("WAITING for {needs} to sign {place}: tidewatch sign {id}");
         }
         let deadline = Instant::now() + Duration::from_secs(self.wait.into());
         while draft.decision.is_none() && Instant::now() < deadline {

@@ -16,6 +16,8 @@ use tidewatch_storage::folder;
 
 use super::{Common, print};
 
+const NO_PLANT: &str = ". The word is a person's, and NO PLANT IS HEARD";
+
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Print the permit of a turbine that is safe to board, with its QR code.
@@ -68,7 +70,7 @@ pub(crate) fn print(answer: &Permit, svg: Option<&Path>, is_json: bool) -> Resul
     let (checked, by) = (print::time(answer.checked), print::time(answer.board_by));
     let mut checked = format!("  checked   {checked}. Board by {by}, or check again");
     if answer.plant_heard == Some(false) {
-        checked += ". The word is a person's, and NO PLANT IS HEARD";
+        checked += NO_PLANT;
     }
     show("PERMIT", &decoded.leaf, &checked)?;
     if svg.is_none() {
@@ -95,6 +97,9 @@ fn verify(file: &Path, genesis: &Path, rosters: Option<&Path>) -> Result<()> {
         "it is of a later roster than is known here. Give --rosters"
     );
     permit.verify(&crypto, known.clone())?;
+    let roster = permit.roster(&crypto, known.clone())?;
+    let check =
+        permit::check_in(&text).filter(|it| permit.is_stamped(&crypto, &roster, it.0, it.1));
     let newest = Succession::follow_all(since, &crypto, known.clone())?;
     anyhow::ensure!(
         since.is_empty() || permit.is_still_attested(&known, &newest),
@@ -108,9 +113,20 @@ fn verify(file: &Path, genesis: &Path, rosters: Option<&Path>) -> Result<()> {
     );
     anyhow::ensure!(!permit.has_lapsed(now), "the word that it rests on has lapsed");
     let heading = format!("The fleet granted this permit {} ago", print::span(now.since(granted)));
-    let checked =
-        "  checked   ONLY THE SIGNATURE: it may have been released since, or be NOT isolated";
-    show(&heading, &permit.leaf, checked)
+    let when = match check.map(|(it, _)| it.board_by) {
+        Some(by) if now <= by => format!("Board by {}", print::time(by.into())),
+        Some(by) => format!("TOO OLD to board on, since {}", print::time(by.into())),
+        None => "TOO OLD to board on, or altered: no node has signed its time to board".into(),
+    };
+    let plant = match check {
+        Some((it, _)) if it.no_plant_is_heard => NO_PLANT,
+        Some(_) => "",
+        None => ". It does not show whether a plant was heard",
+    };
+    let checked = format!(
+        "  checked   ONLY THE SIGNATURE: it may have been released since, or be NOT isolated. {when}{plant}"
+    );
+    show(&heading, &permit.leaf, &checked)
 }
 
 fn show(heading: &str, leaf: &Leaf, checked: &str) -> Result<()> {

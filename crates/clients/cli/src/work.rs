@@ -211,7 +211,8 @@ pub struct OnLockouts {
 pub struct Withdrawn {
     /// The ids of decisions that this node shows as pending, or of drafts.
     ids: Vec<String>,
-    /// Cancel every try at taking your lock off this turbine, at whichever node it waits.
+    /// Cancel every try at taking your lock off this turbine, at whichever node it waits. Each key gets a
+    /// withdrawal of its own.
     #[arg(long, value_name = "TURBINE")]
     lock_off: Option<String>,
     /// Cancel every try of yours at clearing this crew.
@@ -311,12 +312,14 @@ pub fn command(command: &Command) -> Result<ExitCode> {
         Command::Withdraw { what: Withdrawn { ids, .. }, terms } if !ids.is_empty() => {
             terms.for_each(ids, |terms, index| terms.withdraw(&ids[index]))
         }
+        Command::Withdraw { what: Withdrawn { lock_off: Some(given), .. }, terms } => {
+            terms.propose_for_each(|lookup, person| Cited::LockOf(person).withdraw_its_end(lookup, given))
+        }
         Command::Withdraw { what, terms } => terms.propose(|lookup, person| {
-            let person = person.context("only its owner can withdraw it here: give --key")?;
-            let all = [(Cited::LockOf(person), &what.lock_off), (Cited::Dispatch, &what.clear), (Cited::Lockout, &what.release)];
+            person.context("only its owner can withdraw it here: give --key")?;
+            let all = [(Cited::Dispatch, &what.clear), (Cited::Lockout, &what.release)];
             let (cited, given) = all.into_iter().find_map(|(cited, it)| Some((cited, it.as_ref()?))).context("say what to withdraw")?;
-            cited.ensure_is_present(lookup, given)?;
-            cited.ask(lookup, given, |id| json!({"kind": "withdraw", "decision": id, "its_end": true}))
+            cited.withdraw_its_end(lookup, given)
         }),
         Command::ProveDead { on, minutes, after } => {
             ensure_of_one(*after, &on.lockouts)?;
@@ -446,6 +449,23 @@ impl Cited<'_> {
         body: impl FnOnce(Hash) -> Value,
     ) -> Result<Ask> {
         self.resolve(lookup, given).map(|(id, named)| Ask { body: body(id), named })
+    }
+
+    fn withdraw_its_end(self, lookup: &Lookup, given: &str) -> Result<Ask> {
+        self.ensure_is_present(lookup, given)?;
+        let ask = self.ask(
+            lookup,
+            given,
+            |id| json!({"kind": "withdraw", "decision": id, "its_end": true}),
+        )?;
+        let Some(Named::Crew(crew)) = &ask.named else { return Ok(ask) };
+        // A withdrawal is signed for a turbine, and for no crew. So the signer reads the crew's turbine.
+        let Lockouts { lockouts, .. } = lookup.client.get("/v1/lockouts?stale=true")?;
+        let is_there =
+            |it: &Lockout| it.dispatch.as_ref().is_some_and(|it| is_same_name(&it.crew, crew));
+        let turbine = lockouts.into_iter().find(is_there).map(|it| it.turbine);
+        let turbine = turbine.with_context(|| format!("crew {crew} is on no turbine"))?;
+        Ok(Ask { named: Some(Named::Turbine(turbine)), ..ask })
     }
 
     fn resolve(self, lookup: &Lookup, given: &str) -> Result<(Hash, Option<Named>)> {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use data_encoding::BASE32_NOPAD;
 use qrcode::{EcLevel, QrCode};
-use tidewatch_fleet::{Timestamp, codec};
-use tidewatch_ledger::Permit;
+use tidewatch_fleet::{BlsSignature, MemberId, Timestamp, codec};
+use tidewatch_ledger::{Check, Permit, Stamp};
 
 /// With base 32 it is all of the characters that a QR code packs most tightly.
 const PREFIX: &str = "TIDEWATCH-PERMIT:";
@@ -21,13 +21,28 @@ pub const BOARD_WITHIN: Duration = Duration::from_secs(5 * 60);
 pub const NOTICE: &str = "This proves that it was granted at that time. It does NOT prove that it \
                           still stands: check at a live node before boarding.";
 
-/// The time to board by follows the signed part. Nobody signs that time, so a checker may use it only
-/// to turn a permit down.
-pub fn encode(mut permit: Permit, board_by: Timestamp) -> String {
+/// What the fleet signed, then the stamp of the node that checked the turbine, and then the time to board by.
+/// The stamp has the node's id in two bytes, a byte that is 1 if no plant was heard, and the signature.
+pub fn encode(mut permit: Permit, check: Check, stamp: Stamp) -> String {
     while codec::encoded_len(&permit) > BYTES_USUAL_MAX && !permit.successions.is_empty() {
         permit.successions.remove(0);
     }
-    format!("{PREFIX}{}:{}", BASE32_NOPAD.encode(&codec::encode(&permit)), board_by.0)
+    let stamp =
+        [&stamp.by.0.to_be_bytes()[..], &[check.no_plant_is_heard.into()], &stamp.signature.0];
+    let [permit, stamp] =
+        [codec::encode(&permit), stamp.concat()].map(|it| BASE32_NOPAD.encode(&it));
+    format!("{PREFIX}{permit}:{stamp}:{}", check.board_by.0)
+}
+
+/// What the first code in a text says of its check, as yet unverified. Release 0.4.0 stamped none.
+pub fn check_in(text: &str) -> Option<(Check, Stamp)> {
+    let mut fields = text.split(PREFIX).nth(1)?.split(':').skip(1);
+    let stamp = BASE32_NOPAD.decode(fields.next()?.as_bytes()).ok()?;
+    let board_by = fields.next()?.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok()?;
+    let (&[high, low, no_plant], signature) = stamp.split_first_chunk()?;
+    let (by, signature) = (u16::from_be_bytes([high, low]), signature.try_into().ok()?);
+    let check = Check { board_by: Timestamp(board_by), no_plant_is_heard: no_plant == 1 };
+    Some((check, Stamp { by: MemberId(by), signature: BlsSignature(signature) }))
 }
 
 /// From any text that has a permit's code in it, such as a scanner's output or a printed permit.

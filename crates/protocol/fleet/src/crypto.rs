@@ -37,6 +37,8 @@ pub enum Purpose {
     #[serde(rename = "candidacy")]
     CandidateBlock,
     Addresses,
+    /// A node's check that a permit still stood.
+    PermitCheck,
 }
 
 /// That `key` signed `digest` for `purpose`, as yet unchecked.

@@ -121,10 +121,11 @@ impl PersonalSignature {
                             host_of(origin)
                                 .is_some_and(|it| assertion.holds(key, it, with_words, edition))
                         };
-                        // It may have been signed before these rules came in.
+                        // It may have been signed before rules 7 or 8 came in. The older text hides
+                        // that a turbine leaves a group, so rules 9 take it no more.
                         let [now, then] =
                             [edition, Edition::Rules6].map(|it| words::by(it, request));
-                        holds(&now) || then != now && holds(&then)
+                        holds(&now) || edition < Edition::Rules9 && then != now && holds(&then)
                     }
                     None => register
                         .domain()

@@ -7,8 +7,8 @@ use tidewatch_fleet::{Evidence, Hash, Rules, codec};
 
 use crate::edition::Edition;
 use crate::{
-    Act, Amendment, Approved, Doubt, Forward, Hold, PersonalKey, Proposal, Recall, Restore, Void,
-    Vouch, is_same_name,
+    Act, Amendment, Approved, Doubt, Forward, Hold, PersonalKey, Proposal, Recall, Refusal,
+    Restore, Safeguard, Void, Vouch, is_same_name,
 };
 
 /// Whoever asked to free a turbine is still at the screen for about this long.
@@ -134,6 +134,8 @@ pub enum Decision {
     RenewPermit {
         lockout: Hash,
     },
+    /// A safeguard that stood at its author, and that a refounding left out.
+    Reinstate(Box<Safeguard>),
 }
 
 /// Which turbine a retraction is about.
@@ -201,7 +203,7 @@ impl Enclosed {
 }
 
 impl Decision {
-    /// The isolation report that commands, records and screens use for it.
+    /// The name that commands, records and screens use for it.
     pub fn kind(&self) -> &'static str {
         match self {
             Decision::Lockout { .. } => "lockout",
@@ -235,15 +237,19 @@ impl Decision {
             Decision::LockoutGroup { .. } => "lockout_group",
             Decision::Extend { .. } => "extend",
             Decision::RenewPermit { .. } => "renew_permit",
+            Decision::Reinstate(_) => "reinstate",
         }
     }
 
-    /// Release 0.3.0 can't decode what rules 8 have added. Under older rules every node must judge as that
+    /// An older release can't decode what newer rules have added. Under its rules every node must judge as that
     /// release does, so such a proposal holds nowhere, and opens from no enclosure.
     pub(crate) fn is_known_to(&self, edition: Edition) -> bool {
         use Decision::*;
         let has_no_groups = |it: &Amendment| it.turbines.iter().all(|row| row.groups.is_empty());
         match self {
+            _ if edition >= Edition::Rules9 => true,
+            Reinstate(_) => false,
+            _ if self.amendment().is_some_and(Amendment::needs_rules_9) => false,
             _ if edition >= Edition::Rules8 => true,
             StopWork { .. } | Resume { .. } | LockoutGroup { .. } => false,
             Extend { .. } | RenewPermit { .. } => false,
@@ -251,6 +257,23 @@ impl Decision {
             Motion(it) if let Act::Register(it) = &it.motion.act => has_no_groups(it),
             Doubt(it) if let crate::Doubt::Turbine(row) = &**it => row.groups.is_empty(),
             _ => true,
+        }
+    }
+
+    pub(crate) fn ensure_is_known_to(&self, edition: Edition) -> Result<(), Refusal> {
+        match self.is_known_to(edition) {
+            true => Ok(()),
+            false if self.is_known_to(Edition::Rules8) => Err(Refusal::NeedsRules8),
+            false => Err(Refusal::NeedsRules9),
+        }
+    }
+
+    /// The change of the register that controllers or stewards ask for with it.
+    pub(crate) fn amendment(&self) -> Option<&Amendment> {
+        match self {
+            Decision::Register(it) => Some(it),
+            Decision::Motion(it) if let Act::Register(it) = &it.motion.act => Some(it),
+            _ => None,
         }
     }
 
@@ -282,7 +305,14 @@ impl Decision {
 
     /// It tells of a former fleet, and is as good from any member.
     pub fn is_brought(&self) -> bool {
-        matches!(self, Decision::Restore(_) | Decision::Void(_) | Decision::Doubt(_))
+        use Decision::*;
+        matches!(self, Restore(_) | Void(_) | Doubt(_) | Reinstate(_))
+    }
+
+    /// Its signers may be far apart, such as a supervisor at the turbine and a controller ashore.
+    pub fn is_countersigned(&self) -> bool {
+        use Decision::*;
+        matches!(self, ProveDead { .. } | Override(_) | EndHold { overrides: true, .. })
     }
 
     pub fn sets_time(&self) -> bool {
@@ -354,7 +384,8 @@ impl Decision {
             | Recall(_)
             | Restore(_)
             | Void(_)
-            | Doubt(_) => None,
+            | Doubt(_)
+            | Reinstate(_) => None,
         }
     }
 

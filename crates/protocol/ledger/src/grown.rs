@@ -10,8 +10,9 @@ use tidewatch_fleet::Hash;
 use crate::ledger::time::Settings;
 use crate::work::Work;
 use crate::work::annex::Annex;
+use crate::work::safeguards::Safeguards;
 use crate::work::supplement::Supplement;
-use crate::{Amendment, Basis, Crew, Person, ProvedDead, Replaced, Scope, Turbine};
+use crate::{Amendment, Basis, Crew, Leaving, Person, ProvedDead, Replaced, Scope, Turbine};
 
 /// An `Option<T>` that was a type's last field, and what may now follow it.
 #[derive(Serialize, Deserialize)]
@@ -118,6 +119,15 @@ impl<'a> Deserialize<'a> for Turbine {
     }
 }
 
+/// As [`Tail`], for an amendment's `domain`, which has been followed by more twice.
+#[derive(Serialize, Deserialize)]
+enum DomainTail<Domain, Signing, Named> {
+    None,
+    Some(Domain),
+    WithSigning(Option<Domain>, Signing),
+    WithSafeguards(Option<Domain>, Signing, Named),
+}
+
 type Rows = (Vec<Turbine>, Vec<Crew>, Vec<Person>);
 type Removals = [Vec<String>; 3];
 
@@ -128,8 +138,18 @@ impl Serialize for Amendment {
         }
         let Amendment { turbines, crews, people, domain, signing_origin, replaces, .. } = self;
         let removals = [&self.remove_turbines, &self.remove_crews, &self.remove_people];
-        let has_grown = signing_origin.is_some() || !replaces.is_empty();
-        let tail = Tail::join(domain.as_ref(), has_grown.then_some((signing_origin, replaces)));
+        let (domain, signing) = (domain.as_ref(), (signing_origin, replaces));
+        let tail = if self.needs_rules_9() {
+            DomainTail::WithSafeguards(
+                domain,
+                signing,
+                (&self.leaves, &self.plants, &self.whole_groups),
+            )
+        } else if signing_origin.is_some() || !replaces.is_empty() {
+            DomainTail::WithSigning(domain, signing)
+        } else {
+            domain.map_or(DomainTail::None, DomainTail::Some)
+        };
         ((turbines, crews, people), removals, tail).serialize(to)
     }
 }
@@ -139,11 +159,22 @@ impl<'a> Deserialize<'a> for Amendment {
         if from.is_human_readable() {
             return Amendment::deserialize(from);
         }
-        type Binary = (Rows, Removals, Tail<String, (Option<String>, Vec<Replaced>)>);
+        type Named = (Vec<Leaving>, Vec<(String, bool)>, Vec<(String, bool)>);
+        type Binary = (Rows, Removals, DomainTail<String, (Option<String>, Vec<Replaced>), Named>);
         let ((turbines, crews, people), [remove_turbines, remove_crews, remove_people], tail) =
             Binary::deserialize(from)?;
-        let (domain, more) = tail.split();
-        let (signing_origin, replaces) = more.unwrap_or_default();
+        let (domain, (signing_origin, replaces), (leaves, plants, whole_groups)) = match tail {
+            DomainTail::None => Default::default(),
+            DomainTail::Some(domain) => (Some(domain), Default::default(), Named::default()),
+            DomainTail::WithSigning(domain, signing) => (domain, signing, Named::default()),
+            // It would pass for a change that release 0.4.0 can decode.
+            DomainTail::WithSafeguards(_, _, named) if named == Named::default() => {
+                return Err(serde::de::Error::custom(
+                    "a change with no safeguards has the short form",
+                ));
+            }
+            DomainTail::WithSafeguards(domain, signing, named) => (domain, signing, named),
+        };
         Ok(Amendment {
             turbines,
             crews,
@@ -154,17 +185,21 @@ impl<'a> Deserialize<'a> for Amendment {
             domain,
             signing_origin,
             replaces,
+            leaves,
+            plants,
+            whole_groups,
         })
     }
 }
 
-/// As [`Tail`], for the receipt of the settings, which has been followed by more twice.
+/// As [`Tail`], for the receipt of the settings, which has been followed by more three times.
 #[derive(Serialize, Deserialize)]
-enum ReceiptTail<A, S> {
+enum ReceiptTail<A, S, G> {
     None,
     Some(Hash),
     Annexed(Option<Hash>, A),
     Supplemented(Option<Hash>, A, S),
+    Safeguarded(Option<Hash>, A, Option<S>, G),
 }
 
 /// The end of a [`Work`]'s binary form. An annex that is not empty is always written, so a hash covers it.
@@ -172,9 +207,11 @@ pub(crate) fn settings_with(
     settings: &Settings,
     annex: &Annex,
     supplement: Option<&Supplement>,
+    safeguards: Option<&Safeguards>,
 ) -> impl Serialize {
     let Settings { count, receipt, motions_lapsed } = *settings;
     let tail = match supplement {
+        _ if let Some(it) = safeguards => ReceiptTail::Safeguarded(receipt, annex, supplement, it),
         Some(supplement) => ReceiptTail::Supplemented(receipt, annex, supplement),
         None if *annex != Annex::default() => ReceiptTail::Annexed(receipt, annex),
         None => receipt.map_or(ReceiptTail::None, ReceiptTail::Some),
@@ -202,11 +239,12 @@ impl<'a> Deserialize<'a> for Work {
             (former_fleets, lost, restored, ended_keys, older_grants),
             (count, tail, motions_lapsed),
         ) = Deserialize::deserialize(from)?;
-        let (receipt, annex, supplement) = match tail {
-            ReceiptTail::None => (None, Annex::default(), None),
-            ReceiptTail::Some(receipt) => (Some(receipt), Annex::default(), None),
-            ReceiptTail::Annexed(receipt, annex) => (receipt, annex, None),
-            ReceiptTail::Supplemented(receipt, annex, more) => (receipt, annex, Some(more)),
+        let (receipt, annex, supplement, safeguards) = match tail {
+            ReceiptTail::None => (None, Annex::default(), None, None),
+            ReceiptTail::Some(receipt) => (Some(receipt), Annex::default(), None, None),
+            ReceiptTail::Annexed(receipt, annex) => (receipt, annex, None, None),
+            ReceiptTail::Supplemented(receipt, annex, more) => (receipt, annex, Some(more), None),
+            ReceiptTail::Safeguarded(receipt, annex, more, it) => (receipt, annex, more, Some(it)),
         };
         Ok(Work {
             register,
@@ -225,6 +263,7 @@ impl<'a> Deserialize<'a> for Work {
             settings: Settings { count, receipt, motions_lapsed },
             annex,
             supplement,
+            safeguards,
         })
     }
 }

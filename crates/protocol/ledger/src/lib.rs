@@ -64,7 +64,7 @@ pub use once::forwarded::Forward;
 pub use once::repeats::{KeyHash, Once};
 pub use once::watermarks::{Memory, SEQUENCE_WINDOW, start_under};
 pub use passkey::{Assertion, Passkey};
-pub use permit::Permit;
+pub use permit::{Check, Permit, Stamp};
 pub use premise::Revisions;
 pub use proof::{EquivocationProof, FinalityProof, Proof, ProofError};
 pub use proposal::{
@@ -73,10 +73,10 @@ pub use proposal::{
 pub use readiness::{Call, Readiness};
 pub use reference::split_reference;
 pub use refounding::doubt::Doubt;
-pub use refounding::restoring::{Held, Hold, Restore, Void};
+pub use refounding::restoring::{Held, Hold, Restore, Safeguard, Void};
 pub use refounding::{Refounding, RefoundingError};
 pub use refusal::Refusal;
-pub use register::{Amendment, Crew, Flaw, Person, Register, Replaced, Role, Turbine};
+pub use register::{Amendment, Crew, Flaw, Leaving, Person, Register, Replaced, Role, Turbine};
 pub use strays::{Astray, Stray};
 pub use succession::Succession;
 pub use unverified::UnverifiedProposal;
@@ -86,3 +86,4 @@ pub use work::Offer;
 pub use work::groups::{Group, PARTS_MAX, Part, part_id};
 pub use work::stops::Stop;
 pub use work::supplement::Unheeded;
+pub use work::worksite::{SitePart, Worksite};

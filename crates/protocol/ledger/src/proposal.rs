@@ -8,6 +8,7 @@ use tidewatch_fleet::{
     Signature, SignedClaim, Timestamp, codec,
 };
 
+use crate::Safeguard;
 use crate::consent::SIGNATURES_MAX;
 use crate::edition::Edition;
 use crate::lockouts::LOCKS_MAX;
@@ -231,6 +232,9 @@ impl Request {
                     }
                     Owner::Token(..) => {}
                 }
+            }
+            Decision::Reinstate(it) if let Safeguard::Stop(stop) = &**it => {
+                stop.group.iter().try_for_each(|it| check_name("group", it))?
             }
             Decision::Doubt(doubt) => check_name("name", doubt.name())?,
             Decision::Vouch(vouch) if vouch.snapshots.len() > VOUCHED_SNAPSHOTS_MAX => {

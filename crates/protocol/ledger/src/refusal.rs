@@ -220,6 +220,13 @@ pub enum Refusal {
         "a group of that name, with other turbines, is still locked out by {lockout}; release it first"
     )]
     GroupLocked { lockout: Hash },
+    #[error("the fleet must first move to rules 9")]
+    NeedsRules9,
+    #[error(
+        "a change of the register has yet to give group {name} all its turbines. Finish that change with \
+         `tidewatch register apply`"
+    )]
+    GroupUnfinished { name: String },
 }
 
 impl Refusal {
@@ -299,6 +306,8 @@ impl Refusal {
             Refusal::PartInUse { .. } => "part_in_use",
             Refusal::NothingToRenew => "nothing_to_renew",
             Refusal::GroupLocked { .. } => "group_locked",
+            Refusal::NeedsRules9 => "needs_rules_9",
+            Refusal::GroupUnfinished { .. } => "group_unfinished",
         }
     }
 

@@ -96,6 +96,24 @@ pub struct Amendment {
     /// For its signers to read: see [`Register::replaced_by`].
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub replaces: Vec<Replaced>,
+    /// A row replaces the old row whole, so a tool or a text that can't spell a group would drop that
+    /// group unseen. From rules 9 on, a change must name each group that a turbine leaves.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub leaves: Vec<Leaving>,
+    /// Turbines, each with whether it has a plant. The ledger keeps that beside the register.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub plants: Vec<(String, bool)>,
+    /// A long change takes several decisions. These are groups, each with whether it has all its turbines
+    /// after this one. A group that does not can't be locked out.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub whole_groups: Vec<(String, bool)>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Leaving {
+    pub turbine: String,
+    pub group: String,
 }
 
 /// A person in the register, whose name is being given to another full name.
@@ -107,6 +125,21 @@ pub struct Replaced {
 }
 
 impl Amendment {
+    /// What [`Amendment::leaves`] must have, if the register has the rows that are `held`.
+    pub fn leaving<'a>(&self, held: impl Iterator<Item = &'a Turbine>) -> Vec<Leaving> {
+        let rows = BTreeMap::from_iter(self.turbines.iter().map(|it| (&it.name, it)));
+        let changed = held.filter_map(|was| Some((was, *rows.get(&was.name)?)));
+        let left = changed.flat_map(|(was, row)| {
+            let groups = was.groups.iter().filter(|it| row.group_like(it).is_none());
+            groups.map(|it| Leaving { turbine: was.name.clone(), group: it.clone() })
+        });
+        left.collect()
+    }
+
+    pub(crate) fn needs_rules_9(&self) -> bool {
+        !(self.leaves.is_empty() && self.plants.is_empty() && self.whole_groups.is_empty())
+    }
+
     /// Keys, the domain and the signing origin say whose signatures count, so controllers can't simply write them.
     pub(crate) fn is_for_stewards(&self) -> bool {
         self.domain.is_some()
@@ -149,6 +182,11 @@ pub enum Flaw {
     EndedKey,
     #[error("is in more than {GROUPS_MAX} groups")]
     TooManyGroups,
+    #[error(
+        "would leave a group that the change does not name. Keep the group in its row, or draft the \
+         change with this release at a live node"
+    )]
+    LeavesAGroup,
 }
 
 impl Flaw {
@@ -170,6 +208,9 @@ pub struct Register {
     pub(crate) piece_hashes: Cache<OnceLock<Vec<Hash>>>,
     #[serde(skip)]
     signatures: Cache<Mutex<BTreeMap<Hash, bool>>>,
+    /// The turbines of each group. Every read asks for those of every string that is locked out.
+    #[serde(skip)]
+    members: Cache<OnceLock<names::Index<Vec<String>>>>,
 }
 
 /// What was computed from one register. A copy is made to be changed, so it starts afresh.
@@ -241,8 +282,36 @@ impl Register {
         Ok((spellings.first().ok_or_else(|| Refusal::UnknownGroup { name: name.into() })?, rows))
     }
 
+    /// As [`Register::group`], but a name that could mean two groups is refused: `S1-01` is both `S11`
+    /// and `S101`.
+    pub fn one_group(&self, name: &str) -> Result<(&String, Vec<&Turbine>), Refusal> {
+        match self.members().all(name).count() {
+            1 => self.group(name),
+            _ => Err(Refusal::UnknownGroup { name: name.into() }),
+        }
+    }
+
+    /// The turbines of each group that the name could mean.
+    pub(crate) fn members_of(&self, group: &str) -> impl Iterator<Item = &String> + use<'_> {
+        self.members().all(group).flatten()
+    }
+
+    fn members(&self) -> &names::Index<Vec<String>> {
+        self.members.0.get_or_init(|| {
+            let mut members = names::Index::<Vec<String>>::default();
+            for (row, group) in
+                self.turbines().flat_map(|row| row.groups.iter().map(move |it| (row, it)))
+            {
+                let mut turbines = members.remove(group).unwrap_or_default();
+                turbines.push(row.name.clone());
+                members.insert(group, turbines);
+            }
+            members
+        })
+    }
+
     pub fn lockout_of_group(&self, name: &str) -> Result<Decision, Refusal> {
-        let (group, rows) = self.group(name)?;
+        let (group, rows) = self.one_group(name)?;
         let turbines = rows.into_iter().map(|it| it.name.clone()).collect();
         Ok(Decision::LockoutGroup { group: group.clone(), turbines })
     }

@@ -51,7 +51,7 @@ impl Request {
         self.with_lockout(edition).map_or(self.decision.turbines(), std::slice::from_ref)
     }
 
-    /// The isolation report that commands, records and screens use for it.
+    /// The name that commands, records and screens use for it.
     pub fn kind(&self) -> &'static str {
         self.locks_out_and_dispatches().map_or(self.decision.kind(), |_| "lockout_and_dispatch")
     }

@@ -121,7 +121,8 @@ fn decision(edition: Edition, request: &Request, on: &str) -> Vec<String> {
         | Decision::Recall(_)
         | Decision::Restore(_)
         | Decision::Void(_)
-        | Decision::Doubt(_) => {
+        | Decision::Doubt(_)
+        | Decision::Reinstate(_) => {
             format!("A decision of kind {}, which no person signs.", decision.kind())
         }
     }]
@@ -237,7 +238,24 @@ pub(crate) fn amendment_by(edition: Edition, changes: &Amendment) -> Vec<String>
     let replaced = changes.replaces.iter().map(|Replaced { name, full_name }| {
         format!("This REPLACES {full_name}, whose key goes on signing as {name}. If it is someone else, use another name.")
     });
+    let leaves =
+        changes.leaves.iter().map(|it| format!("{} LEAVES group {}.", it.turbine, it.group));
+    let plants = changes.plants.iter().map(|(turbine, has_a_plant)| match has_a_plant {
+        true => format!("{turbine} has a plant."),
+        false => {
+            format!("{turbine} has NO PLANT any more, so a manual report alone can make it safe.")
+        }
+    });
+    let groups = changes.whole_groups.iter().map(|(group, is_whole)| match is_whole {
+        true => format!("Group {group} now has ALL its turbines."),
+        false => {
+            format!("Group {group} gets more turbines later, and can't be locked out until then.")
+        }
+    });
     turbines
+        .chain(leaves)
+        .chain(groups)
+        .chain(plants)
         .chain(crews)
         .chain(people)
         .chain(replaced)

@@ -3,7 +3,7 @@
 //! The ledger replaces a row whole, and a cell is lost easily: to a merged range, a misspelt column
 //! or a narrower export. So **a blank never takes anything away**:
 //!
-//! - A blank platform, vessel, crew or list of groups stays as the register has it. Only `none` clears one.
+//! - A blank platform, plant, vessel, crew or list of groups stays as the register has it. Only `none` clears one.
 //! - A new turbine has no platform only by a row that says `none`, or `false` for `needs_isolation`.
 //!   That column has no other effect, since every turbine needs an isolation report.
 //! - A row that could mean two things is refused.
@@ -45,21 +45,22 @@ impl Changes {
             None if held.is_some() => Ok(was.cloned()),
             None => Err(Unclear::NotKnown { name: name.clone(), column }),
         };
-        let turbine = |Turbine { name, latitude, longitude, platform, needs_isolation, groups }| {
-            let was = turbines.get(&name);
-            let is_given = platform.is_some();
-            let platform =
-                fill(&name, "platform", platform, was.and_then(|it| it.platform.as_ref()))?;
-            if was.is_none() && !is_given && needs_isolation != Some(false) {
-                return Err(Unclear::NoPlatform(name));
-            }
-            // The ledger's rows still have this field, for the rules before 8.
-            let needs_isolation = platform.is_some() && needs_isolation != Some(false);
-            let position = (millionths(latitude), millionths(longitude));
-            let mut groups = groups.or(was.map(|it| it.groups.clone())).unwrap_or_default();
-            groups.retain(|it| !it.eq_ignore_ascii_case(NONE));
-            Ok(ledger::Turbine { name, position, platform, needs_isolation, groups })
-        };
+        let turbine =
+            |Turbine { name, latitude, longitude, platform, needs_isolation, groups, .. }| {
+                let was = turbines.get(&name);
+                let is_given = platform.is_some();
+                let platform =
+                    fill(&name, "platform", platform, was.and_then(|it| it.platform.as_ref()))?;
+                if was.is_none() && !is_given && needs_isolation != Some(false) {
+                    return Err(Unclear::NoPlatform(name));
+                }
+                // The ledger's rows still have this field, for the rules before 8.
+                let needs_isolation = platform.is_some() && needs_isolation != Some(false);
+                let position = (millionths(latitude), millionths(longitude));
+                let mut groups = groups.or(was.map(|it| it.groups.clone())).unwrap_or_default();
+                groups.retain(|it| !it.eq_ignore_ascii_case(NONE));
+                Ok(ledger::Turbine { name, position, platform, needs_isolation, groups })
+            };
         let crew = |Crew { name, vessel }| {
             let was = crews.get(&name).and_then(|it| it.vessel.as_ref());
             Ok(ledger::Crew { vessel: fill(&name, "vessel", vessel, was)?, name })
@@ -71,6 +72,11 @@ impl Changes {
             Ok(ledger::Person { name, full_name, role, crew, key })
         };
         Ok(Amendment {
+            plants: self
+                .turbines
+                .iter()
+                .filter_map(|it| Some((it.name.clone(), it.plant?)))
+                .collect(),
             turbines: self.turbines.into_iter().map(turbine).collect::<Result<_, Unclear>>()?,
             crews: self.crews.into_iter().map(crew).collect::<Result<_, Unclear>>()?,
             people: self.people.into_iter().map(person).collect::<Result<_, Unclear>>()?,
@@ -80,6 +86,8 @@ impl Changes {
             domain: self.domain,
             signing_origin: self.signing_origin,
             replaces: Vec::new(),
+            leaves: Vec::new(),
+            whole_groups: Vec::from_iter(self.whole_groups),
         })
     }
 
@@ -97,7 +105,7 @@ impl Changes {
 
     /// Whether some register would have filled it in to that.
     pub fn could_mean(&self, whole: &Amendment) -> bool {
-        let rows = Amendment { replaces: Vec::new(), ..whole.clone() };
+        let rows = Amendment { replaces: Vec::new(), leaves: Vec::new(), ..whole.clone() };
         self.clone().amendment(Some(&rows)).is_ok_and(|it| it == rows)
     }
 }

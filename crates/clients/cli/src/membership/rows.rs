@@ -27,22 +27,24 @@ pub fn draft(
     node: Option<&Connection>,
 ) -> Result<(Amendment, Option<Hash>)> {
     let held = node.map(rows_at).transpose()?.flatten();
-    let rows = held.as_ref().map(|(rows, _)| rows);
+    let rows = held.as_ref().map(|it| &it.rows);
     if rows.is_none() && changes.turbines.iter().any(|it| it.groups.is_none()) {
         eprintln!(
-            "NOTE: with no live node, a turbine whose row names no groups LEAVES any that it is in."
+            "NOTE: with no live node, each row must name all of its turbine's groups. Under rules 9 the fleet \
+             refuses a row that lacks one. Under older rules the turbine LEAVES that group."
         );
     }
-    let whole = with_keys(changes.amendment(rows)?, keys, rows)?;
+    let mut whole = with_keys(changes.amendment(rows)?, keys, rows)?;
     ensure_one_row_each(whole.turbines.iter().map(|it| &it.name))?;
     ensure_one_row_each(whole.crews.iter().map(|it| &it.name))?;
     ensure_one_row_each(whole.people.iter().map(|it| &it.name))?;
-    let Some((held, revisions)) = held else {
+    let Some(Held { rows: held, revisions, names_leaves }) = held else {
         eprintln!(
             "NOTE: it was compared with no live node's register. Each row replaces any of its name."
         );
         return Ok((whole, None));
     };
+    whole.leaves = whole.leaving(held.turbines.iter().filter(|_| names_leaves));
     let news = news(whole.clone(), &held);
     if news == Amendment::default() {
         eprintln!("NOTE: the register has all of it already.");
@@ -103,9 +105,21 @@ fn ensure_one_row_each<'a>(names: impl Iterator<Item = &'a String>) -> Result<()
     Ok(())
 }
 
-fn rows_at(node: &Connection) -> Result<Option<(Amendment, Option<Revisions>)>> {
+/// The register at a live node.
+#[derive(Default)]
+struct Held {
+    rows: Amendment,
+    revisions: Option<Revisions>,
+    /// Its rules ask a change to name each group that a turbine leaves.
+    names_leaves: bool,
+}
+
+fn rows_at(node: &Connection) -> Result<Option<Held>> {
     match latest(&node.client()?) {
-        Ok(register) => Ok(Some((register.clone().rows()?, register.revisions))),
+        Ok(register) => {
+            let (revisions, names_leaves) = (register.revisions.clone(), register.plants.is_some());
+            Ok(Some(Held { rows: register.rows()?, revisions, names_leaves }))
+        }
         Err(ClientError::Problem(it)) if it.code == "no_register" => Ok(Some(Default::default())),
         Err(trouble) => {
             eprintln!("{}", print::plain(&trouble.to_string()));
@@ -116,6 +130,7 @@ fn rows_at(node: &Connection) -> Result<Option<(Amendment, Option<Revisions>)>> 
 
 fn news(mut rows: Amendment, held: &Amendment) -> Amendment {
     rows.turbines.retain(|it| !held.turbines.contains(it));
+    rows.plants.retain(|(turbine, has)| held.plants.contains(&(turbine.clone(), true)) != *has);
     rows.crews.retain(|it| !held.crews.contains(it));
     rows.people.retain_mut(|row| {
         let Some(was) = held.people.iter().find(|it| it.name == row.name) else { return true };
@@ -132,6 +147,7 @@ fn news(mut rows: Amendment, held: &Amendment) -> Amendment {
 
 fn replaced(mut held: Amendment, by: &Amendment) -> Amendment {
     held.turbines.retain(|was| by.turbines.iter().any(|it| it.name == was.name));
+    held.plants.retain(|(was, _)| by.plants.iter().any(|(it, _)| it == was));
     held.crews.retain(|was| by.crews.iter().any(|it| it.name == was.name));
     held.people.retain(|was| by.people.iter().any(|it| it.name == was.name));
     held

@@ -1,15 +1,16 @@
 //! `tidewatch register apply`: the rows of a sheet that differ, as one decision if they fit one.
 
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tidewatch_api_types::Changes;
+use tidewatch_api_types::{Changes, Register};
 use tidewatch_fleet::codec;
-use tidewatch_ledger::{Amendment, Person, PersonalKey, Role};
+use tidewatch_ledger::{Amendment, PARTS_MAX, Person, PersonalKey, Role, is_same_name};
 
-use super::sheets::Difference;
+use super::sheets::{Baseline, Difference};
 use crate::decide::Terms;
 use crate::print;
 
@@ -28,23 +29,32 @@ pub struct Apply {
     #[arg(long)]
     remove_missing: bool,
     /// If the rows do not fit one decision, make several, one after another. Each needs both signatures.
-    // Off, since the register is half changed meanwhile, and a group may lack some of its turbines. Give it when
-    // nobody is about to lock a group out. See journal/design/the-register-as-a-sheet.md.
+    // Off, since the register is half changed meanwhile, and a group that lacks some of its turbines can't be
+    // locked out. Give it for a large change. See journal/design/the-register-as-a-sheet.md.
     #[arg(long)]
     in_parts: bool,
     #[command(flatten)]
     terms: Terms,
 }
 
+/// One decision.
+#[derive(Default)]
+struct Part {
+    rows: Vec<Difference>,
+    /// As in [`Changes`].
+    whole_groups: BTreeMap<String, bool>,
+}
+
 impl Apply {
     pub fn run(&self) -> Result<ExitCode> {
-        let (held, parts) = self.plan().context("nothing was proposed")?;
-        let ask = |terms: &Terms, rows: &[Difference]| {
+        let sheet = super::read_sheets(&self.folder).context("nothing was proposed")?;
+        let (held, parts) = self.plan(sheet.clone()).context("nothing was proposed")?;
+        let ask = |terms: &Terms, Part { rows, whole_groups }: &Part| {
             rows.iter().for_each(|it| eprintln!("{}", print::plain(&it.to_string())));
-            terms
-                .propose(|_, _| Ok(json!({"kind": "register", "changes": changes_of(rows)}).into()))
+            let changes = Changes { whole_groups: whole_groups.clone(), ..changes_of(rows) };
+            terms.propose(|_, _| Ok(json!({"kind": "register", "changes": changes}).into()))
         };
-        match &parts[..] {
+        let outcome = match &parts[..] {
             [] => {
                 eprintln!("The register has all of it already: {}.", super::size_of(&held));
                 Ok(ExitCode::SUCCESS)
@@ -61,14 +71,37 @@ impl Apply {
                 }
                 outcome
             }),
+        };
+        if let Err(failure) = self.note_what_is_applied(sheet) {
+            eprintln!("NOTE: export the register again before you edit these sheets: {failure:#}");
         }
+        outcome
     }
 
-    fn plan(&self) -> Result<(Amendment, Vec<Vec<Difference>>)> {
-        let sheet = super::read_sheets(&self.folder)?;
-        let held = super::latest(&self.terms.client()?)?.rows()?;
-        let (missing, mut rows): (Vec<_>, Vec<_>) =
-            super::sheets::differences(sheet, &held)?.into_iter().partition(Difference::is_missing);
+    /// Otherwise the folder's next edit of a row would be taken for a clash with this change.
+    fn note_what_is_applied(&self, sheet: Changes) -> Result<()> {
+        let Some(baseline) = Baseline::read(&self.folder)? else { return Ok(()) };
+        let register: Register = self.terms.client()?.get("/v1/register?stale=true")?;
+        baseline.advance(sheet, &register.rows()?, &self.folder)
+    }
+
+    fn plan(&self, sheet: Changes) -> Result<(Amendment, Vec<Part>)> {
+        let register = super::latest(&self.terms.client()?)?;
+        let has_rules_9 = register.plants.is_some();
+        // An earlier run has ended half way, and this sheet says which turbines those groups have.
+        let mut unfinished = register.unfinished_groups.clone();
+        unfinished.retain(|group| {
+            sheet
+                .turbines
+                .iter()
+                .flat_map(|it| &it.groups)
+                .flatten()
+                .any(|it| is_same_name(it, group))
+        });
+        let held = register.rows()?;
+        let (missing, mut rows): (Vec<_>, Vec<_>) = super::edits_in(&self.folder, sheet, &held)?
+            .into_iter()
+            .partition(Difference::is_missing);
         match missing.len() {
             count @ 1.. if !self.remove_missing => {
                 eprintln!(
@@ -78,16 +111,55 @@ impl Apply {
             _ => rows.extend(missing),
         }
         let count = rows.len();
-        let parts = split(rows, &held, self.terms.reason().map_or(0, str::len))?;
+        let mut parts = split(rows, &held, self.terms.reason().map_or(0, str::len))?;
         ensure!(
             parts.len() <= 1 || self.in_parts,
             "{count} rows differ, and one decision holds {} of them. Give --in-parts to make {} decisions, one after \
-             another. Lock out no group until the last is final",
-            parts[0].len(),
+             another",
+            parts[0].rows.len(),
             parts.len()
         );
+        mark_whole_groups(&mut parts, unfinished, &held);
+        if !has_rules_9 {
+            let split = parts.iter().flat_map(|it| it.whole_groups.keys());
+            let mut strings = split.filter(|it| size_after(it, &parts, &held) <= PARTS_MAX);
+            if let Some(group) = strings.next() {
+                bail!(
+                    "the turbines that join group {group} do not fit one decision, so half of it could be locked \
+                     out as the whole. That takes rules 9"
+                );
+            }
+            parts.iter_mut().for_each(|it| it.whole_groups.clear());
+        }
         Ok((held, parts))
     }
+}
+
+/// Has each group that several parts add to wait for the last of them, and finishes the groups that were left
+/// `unfinished`.
+fn mark_whole_groups(parts: &mut Vec<Part>, unfinished: Vec<String>, held: &Amendment) {
+    let mut spans = BTreeMap::<_, (usize, usize)>::new();
+    for (index, part) in parts.iter().enumerate() {
+        for group in part.rows.iter().flat_map(|it| it.joins(held)) {
+            spans.entry(group.clone()).or_insert((index, index)).1 = index;
+        }
+    }
+    for group in unfinished {
+        if parts.is_empty() {
+            parts.push(Part::default());
+        }
+        let last = spans.remove(&group).map_or(0, |(_, last)| last);
+        parts[last].whole_groups.insert(group, true);
+    }
+    for (group, (first, last)) in spans.into_iter().filter(|(_, (first, last))| first < last) {
+        parts[first].whole_groups.insert(group.clone(), false);
+        parts[last].whole_groups.insert(group, true);
+    }
+}
+
+fn size_after(group: &String, parts: &[Part], held: &Amendment) -> usize {
+    let joining = parts.iter().flat_map(|it| &it.rows).filter(|it| it.joins(held).contains(&group));
+    joining.count() + held.turbines.iter().filter(|it| it.groups.contains(group)).count()
 }
 
 fn changes_of(rows: &[Difference]) -> Changes {
@@ -96,38 +168,59 @@ fn changes_of(rows: &[Difference]) -> Changes {
     changes
 }
 
-fn split(
-    rows: Vec<Difference>,
-    held: &Amendment,
-    reason_bytes: usize,
-) -> Result<Vec<Vec<Difference>>> {
+/// The turbines that join one string stay in one part, if a part has room for them.
+fn split(rows: Vec<Difference>, held: &Amendment, reason_bytes: usize) -> Result<Vec<Part>> {
     let mut controllers = held.people.iter().filter(|it| it.role == Role::Controller);
     let has_passkeys = controllers.any(|it| matches!(it.key, Some(PersonalKey::Passkey(_))));
     let room =
         ROWS_BYTES_MAX.saturating_sub(reason_bytes + usize::from(has_passkeys) * PASSKEYS_BYTES);
-    let (empty, mut parts, mut used) = (Amendment::default(), Vec::<Vec<_>>::new(), 0);
-    for row in rows {
-        let alone = changes_of(std::slice::from_ref(&row)).amendment(Some(&empty))?;
-        // The signers are also shown a full name that is replaced.
-        let is_renamed = |was: &&Person| {
-            alone.people.iter().any(|it| it.name == was.name && it.full_name != was.full_name)
-        };
-        let replaced = held
-            .people
-            .iter()
-            .find(is_renamed)
-            .map_or(0, |it| it.name.len() + it.full_name.len() + 4);
-        let bytes = codec::encoded_len(&alone) - codec::encoded_len(&empty) + replaced;
-        match parts.last_mut().filter(|_| used + bytes <= room) {
-            Some(part) => {
-                part.push(row);
-                used += bytes;
+    let (mut parts, mut used) = (Vec::<Part>::new(), 0);
+    for string in by_string(rows, held) {
+        // Each group that is joined may be named once more, in `whole_groups`.
+        let groups = BTreeSet::from_iter(string.iter().flat_map(|it| it.joins(held)));
+        let names: usize = groups.iter().map(|it| it.len() + 2).sum();
+        let sizes = string.iter().map(|it| bytes_of(it, held)).collect::<Result<Vec<_>>>()?;
+        used += names;
+        let mut starts_a_part = used + sizes.iter().sum::<usize>() > room;
+        for (row, bytes) in string.into_iter().zip(sizes) {
+            if std::mem::take(&mut starts_a_part) || parts.is_empty() || used + bytes > room {
+                parts.push(Part::default());
+                used = names;
             }
-            None => {
-                parts.push(vec![row]);
-                used = bytes;
-            }
+            used += bytes;
+            parts.last_mut().expect("there is a part").rows.push(row);
         }
     }
     Ok(parts)
+}
+
+/// Gathers the rows that join one group, at the place of the first. A row that joins several goes with the group
+/// that the fewest join.
+fn by_string(rows: Vec<Difference>, held: &Amendment) -> Vec<Vec<Difference>> {
+    let mut joining = HashMap::<String, usize>::new();
+    rows.iter()
+        .flat_map(|it| it.joins(held))
+        .for_each(|it| *joining.entry(it.clone()).or_default() += 1);
+    let (mut strings, mut places) = (Vec::<Vec<_>>::new(), HashMap::new());
+    for row in rows {
+        let string = row.joins(held).into_iter().min_by_key(|it| joining[*it]).cloned();
+        match string.map(|it| *places.entry(it).or_insert(strings.len())) {
+            Some(place) if place < strings.len() => strings[place].push(row),
+            _ => strings.push(vec![row]),
+        }
+    }
+    strings
+}
+
+fn bytes_of(row: &Difference, held: &Amendment) -> Result<usize> {
+    let empty = Amendment::default();
+    let mut alone = changes_of(std::slice::from_ref(row)).amendment(Some(&empty))?;
+    alone.leaves = alone.leaving(held.turbines.iter());
+    // The signers are also shown a full name that is replaced.
+    let is_renamed = |was: &&Person| {
+        alone.people.iter().any(|it| it.name == was.name && it.full_name != was.full_name)
+    };
+    let replaced =
+        held.people.iter().find(is_renamed).map_or(0, |it| it.name.len() + it.full_name.len() + 4);
+    Ok(codec::encoded_len(&alone) - codec::encoded_len(&empty) + replaced)
 }

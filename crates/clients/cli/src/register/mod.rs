@@ -106,7 +106,7 @@ pub fn command(command: &Command) -> Result<ExitCode> {
             Ok(ExitCode::SUCCESS)
         }
         Command::Diff { folder, view } => {
-            let all = sheets::differences(read_sheets(folder)?, &rows_in(view)?)?;
+            let all = edits_in(folder, read_sheets(folder)?, &rows_in(view)?)?;
             match view.common.json {
                 true => all.iter().for_each(print::json),
                 false if all.is_empty() => print::line("No row differs."),
@@ -148,6 +148,15 @@ fn rows_in(view: &View) -> Result<Amendment> {
     Ok(register.rows()?)
 }
 
+/// What a folder's sheets would change.
+fn edits_in(folder: &Path, sheet: Changes, held: &Amendment) -> Result<Vec<sheets::Difference>> {
+    let all = sheets::differences(sheet, held)?;
+    match sheets::Baseline::read(folder)? {
+        Some(baseline) => baseline.edits_among(all, folder),
+        None => Ok(all),
+    }
+}
+
 fn read_sheets(folder: &Path) -> Result<Changes> {
     let source = Source { register: Some(folder.into()), ..Source::default() };
     let sheet = source.read()?.unwrap_or_default();
@@ -163,7 +172,9 @@ fn size_of(Amendment { turbines, crews, people, .. }: &Amendment) -> String {
     format!("{} turbines, {} crews and {} people", turbines.len(), crews.len(), people.len())
 }
 
-fn show(Register { current, turbines, crews, people, offers, signing_origin, .. }: Register) {
+fn show(register: Register) {
+    let Register { current, turbines, crews, people, offers, signing_origin, plants, .. } =
+        register;
     if !current {
         print::line(
             "NOT CURRENT: rows may have changed, and keys been revoked, since this node was live.",
@@ -175,6 +186,9 @@ fn show(Register { current, turbines, crews, people, offers, signing_origin, .. 
         [it.name, format!("{:.5}, {:.5}", it.latitude, it.longitude), or_dash(it.platform), groups]
     });
     print::table(["TURBINE", "POSITION", "PLATFORM", "GROUPS"], turbines);
+    if let Some(plants) = plants.filter(|it| !it.is_empty()) {
+        print::line(print::plain(&format!("These have a plant: {}.", plants.join(", "))));
+    }
     print::line("");
     print::table(["CREW", "VESSEL"], crews.into_iter().map(|it| [it.name, or_dash(it.vessel)]));
     print::line("");

@@ -1,21 +1,26 @@
 //! The register as a folder of sheets: writing that folder, and finding what an edited one would change.
 //!
-//! A sheet that is exported and not touched changes nothing. Keys are no part of it: an old sheet may hold a revoked key.
+//! A sheet that is exported and not touched changes nothing, however the register has changed since: the folder
+//! keeps the rows as they were exported, and only a row that was edited counts. Keys are no part of it: an old sheet may hold a revoked key.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
-use serde::Serialize;
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
 use tidewatch_api_types::{Changes, Crew, Person, Turbine, csv};
 use tidewatch_host::files;
-use tidewatch_ledger::{Amendment, canonical};
+use tidewatch_ledger::{Amendment, canonical, is_same_name};
 use tidewatch_storage::folder::as_typed;
 
 /// A blank would keep whatever the register has by the time that the sheet is applied.
 const NONE: &str = "none";
+/// Beside the sheets: the rows as they were exported, or as this folder last wrote them.
+const BASELINE: &str = ".exported.json";
+/// Plants mark their own turbines, so an export would soon be out of date in this column, and has none.
+const PLANT: &str = "plant";
 
 /// In the order in which they must be written, since a person names their crew.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -55,13 +60,19 @@ enum Row {
 impl Row {
     fn all_of(rows: &Amendment) -> impl Iterator<Item = Row> {
         let or_none = |name: &Option<String>| Some(name.clone().unwrap_or(NONE.into()));
+        let plants = HashMap::<_, _>::from_iter(rows.plants.iter().cloned());
         let crews = rows
             .crews
             .iter()
             .map(move |it| Row::Crew(Crew { vessel: or_none(&it.vessel), ..it.into() }));
         let turbines = rows.turbines.iter().map(move |it| {
             let (platform, groups) = (or_none(&it.platform), Some(it.groups.clone()));
-            Row::Turbine(Turbine { platform, groups, ..it.into() })
+            Row::Turbine(Turbine {
+                platform,
+                groups,
+                plant: plants.get(&it.name).copied(),
+                ..it.into()
+            })
         });
         let people = rows
             .people
@@ -118,7 +129,66 @@ pub fn export(held: &Amendment, dir: &Path) -> Result<()> {
         let rows =
             Row::all_of(held).filter(|it| it.place().0 == table).map(|it| csv::row(it.cells()));
         files::write(&dir.join(table.file()), csv::row(table.columns()) + &String::from_iter(rows))
-    })
+    })?;
+    files::write_json(&dir.join(BASELINE), &Baseline::of(held))
+}
+
+/// The cells of each row, by its table and name.
+#[derive(Serialize, Deserialize)]
+pub struct Baseline(BTreeMap<String, BTreeMap<String, String>>);
+
+impl Baseline {
+    fn of(held: &Amendment) -> Baseline {
+        let rows = Row::all_of(held).filter_map(|it| Difference::of(None, Some(&it)));
+        Baseline(rows.filter_map(|it| Some((it.label(), owned(it.sheet.as_ref())?))).collect())
+    }
+
+    /// None for a folder that was not exported.
+    pub fn read(dir: &Path) -> Result<Option<Baseline>> {
+        let path = dir.join(BASELINE);
+        path.try_exists()?
+            .then(|| files::read_json(&path, "the rows as they were exported"))
+            .transpose()
+    }
+
+    /// Leaves out the rows that only others have changed since, and refuses those that both have changed.
+    pub fn edits_among(&self, all: Vec<Difference>, dir: &Path) -> Result<Vec<Difference>> {
+        let mut edits = Vec::new();
+        for row in all {
+            let (exported, label) = (self.0.get(&row.label()).cloned(), row.label());
+            if owned(row.register.as_ref()) == exported {
+                edits.push(row);
+            } else if owned(row.sheet.as_ref()) == exported {
+                eprintln!(
+                    "NOTE: {label} has changed since this sheet was exported, and stays as it is now."
+                );
+            } else {
+                bail!(
+                    "{label} has changed in the register since this sheet was exported, and the sheet would undo \
+                     that ({row}). Export again. To overwrite the register all the same, delete {}",
+                    dir.join(BASELINE).display()
+                );
+            }
+        }
+        Ok(edits)
+    }
+
+    /// For a folder whose sheets have these rows as the register has them now.
+    pub fn advance(mut self, sheet: Changes, held: &Amendment, dir: &Path) -> Result<()> {
+        let differing =
+            BTreeSet::from_iter(differences(sheet, held)?.iter().map(Difference::label));
+        let Baseline(mut now) = Baseline::of(held);
+        now.retain(|label, _| !differing.contains(label));
+        self.0.retain(|label, _| differing.contains(label));
+        self.0.extend(now);
+        files::write_json(&dir.join(BASELINE), &self)
+    }
+}
+
+/// An export has no column for the plant.
+fn owned(cells: Option<&BTreeMap<&'static str, String>>) -> Option<BTreeMap<String, String>> {
+    let cells = cells?.iter().filter(|(column, _)| **column != PLANT);
+    Some(cells.map(|(column, cell)| (column.to_string(), cell.clone())).collect())
 }
 
 /// A row that the sheet adds, changes or lacks.
@@ -138,14 +208,37 @@ impl Difference {
     fn of(was: Option<&Row>, row: Option<&Row>) -> Option<Difference> {
         let (table, name) = was.or(row)?.place();
         let cells = |it: &Row| table.columns().iter().copied().zip(it.cells()).skip(1).collect();
-        let (register, sheet) = (was.map(cells), row.map(cells));
-        (register != sheet).then(|| Difference {
-            table,
-            name: name.clone(),
-            register,
-            sheet,
-            row: row.cloned(),
-        })
+        let [mut register, mut sheet]: [Option<BTreeMap<_, _>>; 2] =
+            [was.map(cells), row.map(cells)];
+        let plant = |row: Option<&Row>| match row {
+            Some(Row::Turbine(it)) => it.plant,
+            _ => None,
+        };
+        let (had_a_plant, mut row) = (plant(was) == Some(true), row.cloned());
+        match plant(row.as_ref()).filter(|&it| it != had_a_plant) {
+            Some(has_a_plant) => {
+                let yes_or_no = |it| String::from(if it { "yes" } else { "no" });
+                register.iter_mut().for_each(|it| _ = it.insert(PLANT, yes_or_no(had_a_plant)));
+                sheet.iter_mut().for_each(|it| _ = it.insert(PLANT, yes_or_no(has_a_plant)));
+            }
+            None if let Some(Row::Turbine(it)) = &mut row => it.plant = None,
+            None => {}
+        }
+        (register != sheet).then(|| Difference { table, name: name.clone(), register, sheet, row })
+    }
+
+    fn label(&self) -> String {
+        format!("{} {}", self.table.noun(), self.name)
+    }
+
+    /// The groups that it puts its turbine into.
+    pub fn joins<'a>(&'a self, held: &Amendment) -> Vec<&'a String> {
+        let Some(Row::Turbine(row)) = &self.row else { return Vec::new() };
+        let was = held.turbines.iter().find(|it| it.name == row.name);
+        let is_new = |group: &&String| {
+            !was.is_some_and(|it| it.groups.iter().any(|it| is_same_name(it, group)))
+        };
+        row.groups.iter().flatten().filter(is_new).collect()
     }
 
     pub fn is_missing(&self) -> bool {
@@ -171,7 +264,7 @@ impl fmt::Display for Difference {
         let Some(sheet) = &self.sheet else {
             return write!(f, "- {noun} {name} is not in the sheet");
         };
-        let told = self.table.columns().iter().filter_map(|column| {
+        let told = self.table.columns().iter().chain([&PLANT]).filter_map(|column| {
             let cell = sheet.get(column)?;
             match self.register.as_ref().map(|it| &it[column]) {
                 None => Some(format!("{column} {cell}")),

@@ -516,8 +516,9 @@ impl Kind {
                 .map_err(|it| explain(it, register))?,
             Kind::Extend { grant } => Decision::Extend { grant: whole(grant)? },
             Kind::StopWork { group } => {
-                let group = group
-                    .map(|it| listed(it.clone(), &[], register.map(|all| Ok(all.group(&it)?.0))));
+                let group = group.map(|it| {
+                    listed(it.clone(), &[], register.map(|all| Ok(all.one_group(&it)?.0)))
+                });
                 Decision::StopWork { group: group.transpose()? }
             }
             Kind::Resume { stop } => super::stops::resume(node, &stop)?,
@@ -615,7 +616,10 @@ impl Kind {
             Kind::Revoke { person: name } => Decision::Revoke { person: person(name)? },
             Kind::Register { changes } => Decision::Register(match &first {
                 Some(Decision::Register(first)) if changes.could_mean(first) => first.clone(),
-                _ => changes.amendment_of(register).map_err(Problem::invalid)?.into(),
+                _ => {
+                    let rows = changes.amendment_of(register).map_err(Problem::invalid)?;
+                    node.ledger().naming_what_it_leaves(rows).into()
+                }
             }),
             Kind::Motion { approved } => Decision::Motion(approved),
         })

@@ -26,6 +26,8 @@ use crate::runtime::Stopped;
 
 /// As many as a lockout has room for.
 const LOCKS_MAX: usize = 24;
+const NONE_HUNG: &str = "This request has hung no lock";
+const NONE_ON: &str = "No lock of this request is known to be on";
 const USUAL_WAIT: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -61,7 +63,7 @@ pub async fn board(
         let found = lockouts::find(node, &given).map(|it| it.id);
         found.map_err(|it| it.unless_behind(node.has_been_live()))
     });
-    let prepare = async {
+    let name_people = async {
         let (lockout, mut people) = (find.await??, Vec::new());
         for (index, lock) in locks.iter().enumerate() {
             let person =
@@ -71,6 +73,10 @@ pub async fn board(
             }
             people.push(person);
         }
+        Ok::<_, Problem>((lockout, people))
+    };
+    let (lockout, people) = name_people.await.map_err(|it| with(it, NONE_HUNG))?;
+    let prepare = async {
         if await_report(&api, lockout, ReportStage::Pending, deadline).await?
             == ReportStage::Pending
         {
@@ -78,18 +84,14 @@ pub async fn board(
                 api.drafts.mark_as_early(&draft_of(lock)?).await?;
             }
         }
-        Ok::<_, Problem>((lockout, people))
+        Ok::<_, Problem>(())
     };
-    let (lockout, people) =
-        prepare.await.map_err(|it| with(it, "This request has hung no lock"))?;
+    if let Err(problem) = prepare.await {
+        return Err(with(problem, &locks_on(&api, lockout, &people, NONE_HUNG).await?));
+    }
 
     let hanging = join_all(locks.into_iter().map(|lock| hang(&api, &bearer, lock, deadline)));
     let (proof, verdicts) = tokio::join!(api.prove_by(&bearer, deadline), hanging);
-    let hung = people.iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_ok());
-    let hung = match Vec::from_iter(hung.map(|(person, _)| person.as_str())).join(", ") {
-        nobody if nobody.is_empty() => "No lock of this request is known to be on".into(),
-        some => format!("The locks of {some} were hung, and stay on until they take them off"),
-    };
     let permit = async {
         people.iter().zip(verdicts).try_for_each(|(person, it)| it.map_err(|it| of(person, it)))?;
         proof?;
@@ -105,7 +107,30 @@ pub async fn board(
             None => Ok(permit),
         }
     };
-    permit.await.map_err(|it| with(it, &hung))
+    match permit.await {
+        Err(problem) => Err(with(problem, &locks_on(&api, lockout, &people, NONE_ON).await?)),
+        permit => permit,
+    }
+}
+
+/// Which of these people's locks are on now. The request may be a repeat, so what it did itself says nothing.
+async fn locks_on(
+    api: &Api,
+    lockout: Hash,
+    people: &[String],
+    otherwise: &str,
+) -> Result<String, Problem> {
+    let mut people = people.to_vec();
+    let look = api.node.with(move |node, _, _| {
+        let live = node.ledger().lockouts().find(|it| it.id == lockout);
+        people
+            .retain(|person| live.is_some_and(|it| it.locks.iter().any(|it| it.person == *person)));
+        people.join(", ")
+    });
+    Ok(match look.await? {
+        nobody if nobody.is_empty() => otherwise.into(),
+        some => format!("The locks of {some} were hung, and stay on until they take them off"),
+    })
 }
 
 /// Whose lock it is, if it is a lock on this lockout.
@@ -143,6 +168,15 @@ async fn await_report(
                 _ if lockout.dispatch.is_none() || !lockout.holds.is_empty() => {
                     Err(permits::not_safe())
                 }
+                // No other part's report can mend this one, so the crew is told at once.
+                Isolation::NotIsolated if node.stopped()(lockout).is_none() => {
+                    let state = isolation_state::isolation_state(
+                        node.ledger(),
+                        lockout,
+                        Isolation::NotIsolated,
+                    );
+                    Err(permits::refusal(state.detail))
+                }
                 _ if needed == ReportStage::Pending
                     && lacks_only_pending_reports(node, now, lockout) =>
                 {
@@ -173,12 +207,13 @@ async fn await_report(
 /// of its group.
 fn lacks_only_pending_reports(node: &Node, now: Now, lockout: &Lockout) -> bool {
     let (ledger, isolation) = (node.ledger(), node.isolation(now));
-    let parts = Vec::from_iter(ledger.other_parts(lockout).chain([lockout]));
+    let site = ledger.worksite(lockout);
+    let parts = Vec::from_iter(site.lockouts());
     let will_be_safe = |part: &&Lockout| match isolation(part) {
         Isolation::NoWord => node.is_report_on_its_way(now, part),
         known => known.allows_boarding() || known.is_awaited(),
     };
-    ledger.group_of(lockout).is_none_or(|group| group.parts.len() == parts.len())
+    site.parts().all(|it| it.lockout.is_some())
         && parts.iter().any(|it| isolation(it) == Isolation::NoWord)
         && parts.iter().all(|it| it.holds.is_empty() && will_be_safe(it))
         && node.stopped()(lockout).is_none()

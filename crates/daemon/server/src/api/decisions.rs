@@ -34,7 +34,7 @@ const IN_DOUBT: &str = "it is NOT saved, since this node's disk has failed or ha
     post, path = "/v1/decisions", tag = "decisions", request_body = Asked,
     params(("Idempotency-Key" = Option<String>, Header,
         description = "A repeat at this node with the same key gives the same decision. \
-                       That of `isolated: false` also gets a `renewal`.")),
+                       That of `isolated: false` also gets a `renewal`, and one whose grant is over has `ended`.")),
     responses(
         (status = ACCEPTED, body = Record, description = "It is signed and flushed."),
         (status = CONFLICT, body = Problem, content_type = "application/problem+json",
@@ -90,7 +90,21 @@ pub(super) async fn submit(
         }
         _ => false,
     };
-    Ok((StatusCode::ACCEPTED, Json(Record { renewal, may_be_a_repeat, ..record })))
+    let ended = may_repeat && record.status == Outcome::Final && has_ended(api, id).await?;
+    Ok((StatusCode::ACCEPTED, Json(Record { renewal, may_be_a_repeat, ended, ..record })))
+}
+
+async fn has_ended(api: &Api, id: Hash) -> Result<bool, Problem> {
+    let Ok(Some(Known::Ordered(entry))) = known(api, id).await? else { return Ok(false) };
+    Ok(api.node.with(move |node, _, _| node.ledger().has_ended(&entry)).await?)
+}
+
+/// A record stays final for ever, so a repeat must not be told that its protection stands by that alone.
+pub(super) async fn ensure_it_stands(api: &Api, first: Hash) -> Result<(), Problem> {
+    match has_ended(api, first).await? {
+        true => Err(Problem::ended(first)),
+        false => Ok(()),
+    }
 }
 
 /// Whether an earlier try under this key may have been made on a disk that is lost or has been put back.

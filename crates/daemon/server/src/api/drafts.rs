@@ -2,7 +2,8 @@
 //!
 //! A *draft* is a request that waits at one node for those who must sign it, and is proposed when
 //! the last of them has. Until then nothing is saved and the fleet knows nothing of it, so a draft
-//! that is lost with its node costs only the asking again.
+//! that is lost with its node costs only the asking again. A few kinds can be
+//! [countersigned](super::countersigning) at any other node.
 //!
 //! A `person` token carries only what is signed, so a word that it asks for waits for a supervisor.
 //! People sign NOT isolated for a turbine's name, since an id may mean none by the time it is ordered.
@@ -17,7 +18,7 @@ use axum::http::{HeaderMap, StatusCode};
 use data_encoding::BASE64URL_NOPAD;
 use tidewatch_api_types::Changes;
 use tidewatch_api_types::{Draft, OpenDrafts, PasskeyAnswer, Signing};
-use tidewatch_fleet::{Hash, Rules, Timestamp};
+use tidewatch_fleet::{Hash, MemberId, Rules, Timestamp};
 use tidewatch_ledger::{
     Amendment, Assertion, Consent, Decision, Person, PersonalKey, PersonalSignature, Proposal,
     Refusal, Register, Request, Retracted, Role, Signer, words,
@@ -27,7 +28,8 @@ use tidewatch_storage::folder::tokens::{self, Bearer};
 use tokio::sync::{Mutex, MutexGuard};
 
 use super::access::Proposer;
-use super::decisions::{known, save, unless_forgotten};
+use super::countersigning;
+use super::decisions::{ensure_it_stands, known, save, unless_forgotten};
 use super::extract::{Json, Path, Query};
 use super::freshness::{Staleness, Tense};
 use super::register::explain;
@@ -175,7 +177,35 @@ pub(super) fn signature_of(
     }
 }
 
-fn take_request(draft: &mut Draft, request: Request, needs: &[Signer]) {
+/// What a request is shown as, before anyone's signature is counted.
+pub(super) fn unsigned(
+    node: &Node,
+    request: Request,
+    via: MemberId,
+    signing_origin: Option<String>,
+) -> Draft {
+    let (ledger, consent) = (node.ledger(), request.consent.as_deref());
+    let (fleet, at) = (ledger.first_fleet(), consent.map_or(Timestamp(0), |it| it.at));
+    Draft {
+        id: request.challenge(fleet, via),
+        kind: request.kind().into(),
+        words: ledger.words()(&request),
+        turbine: consent.and_then(|it| it.turbine.clone()),
+        needs: Vec::new(),
+        signed_by: Vec::new(),
+        decision: None,
+        renewal: None,
+        to_withdraw: None,
+        expires_at: request.expires_at(at).into_iter().fold(at.after(LIFE), Timestamp::min).into(),
+        signing_origin,
+        needs_signing_page: ledger.needs_signing_page(&request.decision),
+        request,
+        fleet,
+        via,
+    }
+}
+
+pub(super) fn take_request(draft: &mut Draft, request: Request, needs: &[Signer]) {
     draft.needs = needs.iter().map(ToString::to_string).collect();
     draft.signed_by = request.signatures().iter().map(|(person, _)| person.clone()).collect();
     draft.request = request;
@@ -222,7 +252,12 @@ impl Drafts {
     post, path = "/v1/drafts", tag = "decisions", request_body = Asked,
     params(("Idempotency-Key" = Option<String>, Header,
         description = "If this node made a decision with the same key, the draft names that.")),
-    responses((status = CREATED, body = Draft)),
+    responses(
+        (status = CREATED, body = Draft),
+        (status = CONFLICT, body = Problem, content_type = "application/problem+json",
+            description = "With `ended`: the key is of a lockout, dispatch, lock or stop that has ended since. \
+                           `conflicts_with` is that decision."),
+    ),
 )]
 pub async fn create(
     State(api): State<Api>,
@@ -249,8 +284,8 @@ async fn begin(
     asked: Asked,
     key: Option<String>,
 ) -> Result<(StatusCode, Json<Draft>), Problem> {
-    let unsigned = asked.allow(role);
-    let is_a_persons = asked.is_to_be_signed() || unsigned.is_err();
+    let allowed = asked.allow(role);
+    let is_a_persons = asked.is_to_be_signed() || allowed.is_err();
     let is_by_hand = asked.retracts() && (is_a_persons || role != tokens::Role::Telemetry);
     let changes = asked.changes().cloned();
     if let Some(changes) = &changes {
@@ -261,19 +296,12 @@ async fn begin(
     request.validate().map_err(Problem::invalid)?;
     let noted = api.signing_origin.clone();
     let resolved = api.node.with(move |node, now, _| {
-        let ledger = node.ledger();
-        let origin = noted.latest(node);
-        Ok::<_, Problem>((
-            node.consent(now, &request),
-            (origin, ledger.needs_signing_page(&request.decision), ledger.words()),
-            request,
-            (now.uptime, ledger.position()),
-            ledger.first_fleet(),
-            node.me(),
-        ))
+        let consent = node.consent(now, &request);
+        let shown = unsigned(node, request, node.me(), noted.latest(node));
+        (consent, shown, node.ledger().words(), now.uptime, node.ledger().position())
     });
-    let (consent, page, mut request, (now, position), fleet, via) = resolved.await??;
-    let (signing_origin, needs_signing_page, in_words) = page;
+    let (consent, shown, in_words, now, position) = resolved.await?;
+    let (mut request, fleet, via) = (shown.request.clone(), shown.fleet, shown.via);
 
     let mut all = api.drafts.by_challenge.lock().await;
     all.retain(|_, held| now < held.made + LIFE);
@@ -285,20 +313,11 @@ async fn begin(
     let (id, end) = (request.challenge(fleet, via), at.after(LIFE));
     let draft = Draft {
         id,
-        kind: request.kind().into(),
         words: in_words(&request),
         turbine,
-        needs: Vec::new(),
-        signed_by: Vec::new(),
-        decision: None,
-        renewal: None,
-        to_withdraw: None,
         expires_at: request.expires_at(at).map_or(end, |last| last.min(end)).into(),
-        signing_origin,
-        needs_signing_page,
         request: request.clone(),
-        fleet,
-        via,
+        ..shown
     };
     let own: Vec<_> =
         all.iter().filter(|it| it.1.operator == operator).map(|(&id, it)| (it.made, id)).collect();
@@ -320,7 +339,7 @@ async fn begin(
         changes,
         draft: Mutex::new(draft),
         doubt: OnceLock::new(),
-        unsigned,
+        unsigned: allowed,
         is_withdrawn: AtomicBool::new(false),
         carriers: Mutex::default(),
     });
@@ -331,6 +350,9 @@ async fn begin(
     if let Err(problem) = advance(&api, &held, &mut draft, request).await {
         api.drafts.by_challenge.lock().await.remove(&id);
         return Err(problem);
+    }
+    if let Some(first) = draft.decision.filter(|_| held.may_repeat) {
+        ensure_it_stands(&api, first).await?;
     }
     Ok((StatusCode::CREATED, Json(draft.clone())))
 }
@@ -441,7 +463,8 @@ fn reporters(node: &Node, now: Timestamp, request: &Request, is_a_persons: bool)
 /// Sign a draft. With the last signature it is proposed, and saved before the answer.
 ///
 /// A signature that is refused changes nothing, and one that is repeated is harmless. One that comes
-/// after the last is not used, so look at `signed_by`.
+/// after the last is not used, so look at `signed_by`. The signature of another node's draft is sent to
+/// that node, so the answer may have no `decision` yet.
 #[utoipa::path(
     post, path = "/v1/drafts/{id}/signatures", tag = "decisions", request_body = Signing,
     params(("id" = String, Path)), responses((status = OK, body = Draft)),
@@ -452,6 +475,12 @@ pub async fn sign(
     Path(id): Path<ShortId>,
     Json(signing): Json<Signing>,
 ) -> Result<Json<Draft>, Problem> {
+    if api.drafts.get(&id).await.is_err()
+        && let Some(shared) = countersigning::find(&api, &id).await?
+    {
+        carries_signatures(&bearer)?;
+        return countersigning::sign(&api, shared, signing).await.map(Json);
+    }
     take_signature(api, bearer, id, signing).await.map(Json)
 }
 
@@ -461,17 +490,38 @@ pub(super) async fn take_signature(
     id: ShortId,
     signing: Signing,
 ) -> Result<Draft, Problem> {
-    let held = api.drafts.get(&id).await?;
-    if !held.retracts {
+    if !api.drafts.get(&id).await?.retracts {
         carries_signatures(&bearer)?;
     }
+    let (draft, is_first) = sign_own(&api, Some(bearer.name), &id, signing).await?;
+    if is_first && draft.decision.is_none() && draft.request.decision.is_countersigned() {
+        tokio::spawn(countersigning::share(api, draft.id));
+    }
+    Ok(draft)
+}
+
+/// For one of this node's drafts. `carrier` is the token that brings the signature, if a client does. It also
+/// says whether that is the draft's first signature.
+pub(super) async fn sign_own(
+    api: &Api,
+    carrier: Option<String>,
+    id: &ShortId,
+    signing: Signing,
+) -> Result<(Draft, bool), Problem> {
+    let held = api.drafts.get(id).await?;
     let mut draft = held.draft.lock().await;
     let signers = draft.signed_by.len();
-    let added = add_signature(&api, &held, &mut draft, signing).await;
-    held.carriers.lock().await.extend((draft.signed_by.len() > signers).then_some(bearer.name));
+    let added = add_signature(api, &held, &mut draft, signing).await;
+    let counts = draft.signed_by.len() > signers;
+    held.carriers.lock().await.extend(carrier.filter(|_| counts));
     // One that may have been proposed must not be called refused.
     let shown = held.shown(&draft)?;
-    added.map(|()| shown)
+    added.map(|()| (shown, counts && signers == 0))
+}
+
+pub(super) async fn own(api: &Api, id: &ShortId) -> Result<Draft, Problem> {
+    let held = api.drafts.get(id).await?;
+    held.shown(&*held.latest(api).await?)
 }
 
 async fn add_signature(
@@ -619,11 +669,16 @@ pub async fn draft(
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Draft>, Problem> {
     api.read(Tense::Past, staleness, |_, _, _| Ok(())).await?;
-    let held = api.drafts.get(&id).await?;
-    held.shown(&*held.latest(&api).await?).map(Json)
+    match own(&api, &id).await {
+        Err(absent) if absent.status == 404 => countersigning::find(&api, &id).await?.ok_or(absent),
+        found => found,
+    }
+    .map(Json)
 }
 
 /// The drafts at this node that someone has signed and that wait for someone else, oldest first.
+///
+/// Other nodes' provings and overrides follow, since those can be countersigned at any node.
 #[utoipa::path(
     get, path = "/v1/drafts", tag = "decisions", params(Staleness),
     responses((status = OK, body = OpenDrafts)),
@@ -643,5 +698,8 @@ pub async fn open(
             drafts.extend(held.shown(&draft));
         }
     }
+    drafts.extend(
+        countersigning::of_others(&api).await?.into_iter().filter(|it| it.decision.is_none()),
+    );
     Ok(Json(OpenDrafts { drafts }))
 }

@@ -9,6 +9,7 @@ pub(super) fn for_bridges(node: &Node, now: Now) -> ForBridges {
     ForBridges {
         proof_age_ms: age.map(|it| it.as_millis() as u64 + 1),
         time: now.wall.max(node.ledger().agreed_time()).into(),
+        plants: node.ledger().plants().map(|all| all.cloned().collect()),
         retracted: node.ledger().bars().map(|(turbine, _)| turbine.clone()).collect(),
     }
 }

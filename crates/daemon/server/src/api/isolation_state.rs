@@ -76,6 +76,14 @@ pub(super) fn isolation_state(
             let since = Some(word.map_or(lockout.since, |it| it.said).into());
             IsolationState { since, rests_on: by, ..known(Isolated::NotIsolated, &detail) }
         }
+        Isolation::NoWord if let Some(at) = inherited_bar(ledger, lockout) => {
+            let detail = format!(
+                "Its plant said before this lockout that it is NOT isolated. That stands at position {at}."
+            );
+            let rests_on = platform_of(ledger, &lockout.turbine).map(member);
+            let since = Some(lockout.since.into());
+            IsolationState { since, rests_on, ..known(Isolated::NotIsolated, &detail) }
+        }
         Isolation::NoWord if platform_of(ledger, &lockout.turbine).is_none() => {
             unknown(WhyUnknown::NoWord, "It has no platform to give a word, so prove it dead.")
         }
@@ -83,6 +91,9 @@ pub(super) fn isolation_state(
             let after = lockout.retraction.map(|it| format!(" since position {it}"));
             let after = after.unwrap_or_default();
             let mut detail = format!("Its platform has NOT said that it is isolated{after}.");
+            if lockout.retraction.is_none() && ledger.is_retracted(&lockout.turbine) {
+                detail += " Its plant may last have said that it is NOT isolated.";
+            }
             if ledger.is_unchecked(&lockout.turbine) {
                 detail += " Its first word under rules 7 must be given by hand.";
             }
@@ -93,11 +104,34 @@ pub(super) fn isolation_state(
             ..unknown(WhyUnknown::Lapsed, "It was proved dead for a time that is over.")
         },
         Isolation::Unknown { platform, why, since, .. } => {
-            let (why, detail) = explain(why, &member(platform));
+            let (why, mut detail) = explain(why, &member(platform));
+            if matches!(
+                why,
+                WhyUnknown::BridgeSilent | WhyUnknown::PlantSilent | WhyUnknown::DiskLost
+            ) {
+                detail += match ledger.needs_its_plant(lockout) {
+                    true => {
+                        " It has a plant, so a manual report counts only while that plant is heard. Otherwise prove it dead."
+                    }
+                    false
+                        if why == WhyUnknown::BridgeSilent
+                            && ledger.has_a_plant(&lockout.turbine).is_none() =>
+                    {
+                        " If that bridge has never heard this plant, give the word by hand. Otherwise prove it dead."
+                    }
+                    false => "",
+                };
+            }
             let (since, rests_on) = (Some(since.into()), Some(member(platform)));
             IsolationState { since, rests_on, ..unknown(why, &detail) }
         }
     }
+}
+
+/// The position of the plant's bar that a lockout began under, until something answers that bar.
+pub(super) fn inherited_bar(ledger: &Ledger, lockout: &Lockout) -> Option<u64> {
+    let stands = lockout.retraction.is_none() && lockout.isolation.is_none();
+    ledger.bar_to_answer(lockout).filter(|_| stands)
 }
 
 fn explain(silence: Silence, platform: &str) -> (WhyUnknown, String) {
@@ -107,10 +141,9 @@ fn explain(silence: Silence, platform: &str) -> (WhyUnknown, String) {
         }
         Silence::Awaited => (WhyUnknown::NotCurrent, "This node has yet to hear from {}."),
         Silence::PlatformSilent => (WhyUnknown::PlatformSilent, "Its platform {} is not heard."),
-        Silence::Doubt(Doubt::BridgeSilent) => (
-            WhyUnknown::BridgeSilent,
-            "A bridge to its plant at {} is not heard. If that bridge is gone for good, give the word by hand.",
-        ),
+        Silence::Doubt(Doubt::BridgeSilent) => {
+            (WhyUnknown::BridgeSilent, "A bridge to its plant at {} is not heard.")
+        }
         Silence::Doubt(Doubt::PlantSilent) => (
             WhyUnknown::PlantSilent,
             "Its plant is silent at {}, or has said nothing that counts since a gap. See its bridge's log. \
@@ -164,6 +197,6 @@ impl Api {
 fn awaited(node: &Node, now: Now, ids: BTreeSet<Hash>) -> BTreeSet<Hash> {
     let (ledger, isolation) = (node.ledger(), node.isolation(now));
     let crewed = ledger.lockouts().filter(|it| it.dispatch.is_some() && ids.contains(&it.id));
-    let is_awaited = |it| ledger.other_parts(it).chain([it]).any(|it| isolation(it).is_awaited());
+    let is_awaited = |it| ledger.worksite(it).lockouts().any(|it| isolation(it).is_awaited());
     crewed.filter(|it| is_awaited(it)).map(|it| it.id).collect()
 }

@@ -56,7 +56,6 @@ pub async fn lockouts(
             (it.turbine.clone(), super::isolation_state::isolation_state(ledger, it, isolation(it)))
         };
         let obstacle = stops::obstacle(node, now);
-        let obstacle = |it: &ledger::Lockout| Some((it.turbine.clone(), obstacle(it)?));
         let safe = ledger.lockouts().filter(|lockout| current && is_safe(lockout));
         Ok(Json(Lockouts {
             current,
@@ -67,7 +66,10 @@ pub async fn lockouts(
             isolation_states: ledger.lockouts().map(state).collect(),
             stops: stops::stops(node),
             groups: ledger.groups().map(|it| stops::shown_group(ledger, it)).collect(),
-            obstacles: ledger.lockouts().filter_map(obstacle).collect(),
+            obstacles: ledger
+                .lockouts()
+                .filter_map(|it| Some((it.turbine.clone(), obstacle(it)?)))
+                .collect(),
             barred: barred(ledger).collect(),
             being_isolated: node.being_isolated().map(|it| it.turbine.clone()).collect(),
             for_bridges: registered.then(|| super::for_bridges::for_bridges(node, now)),
@@ -270,6 +272,8 @@ fn shown_lockout(lockout: &ledger::Lockout, ledger: &Ledger) -> Lockout {
         }),
         proved_dead: lockout.proved_dead.clone().map(Into::into),
         reported_by: lockout.reported_by.clone(),
-        retraction: lockout.retraction,
+        retraction: ledger.bar_to_answer(lockout),
+        inherits_bar: ledger.bar_to_answer(lockout) != lockout.retraction,
+        has_a_plant: ledger.has_a_plant(&lockout.turbine) == Some(true),
     }
 }

@@ -14,6 +14,7 @@ mod carriers;
 mod client_socket;
 mod connections;
 mod console;
+mod countersigning;
 mod datings;
 mod decisions;
 mod declarations;

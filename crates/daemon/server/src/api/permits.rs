@@ -8,6 +8,7 @@ use axum::http::StatusCode;
 use qrcode::render::svg;
 use serde::{Deserialize, Serialize};
 use tidewatch_api_types::Permit;
+use tidewatch_api_types::text::short;
 use tidewatch_fleet::{BlsKey, Hash};
 use tidewatch_ledger::{self as ledger, Decision, Proof, Request};
 use tidewatch_node::ProposeError;
@@ -58,6 +59,19 @@ pub(super) async fn issue(
         api.read(Tense::Present, current, move |node, _, now| {
             let lockout = lockouts::find(node, &given)?;
             match node.isolation(now)(lockout) {
+                _ if node.boardable(now)(lockout)
+                    && let Some((person, request)) = node.being_unlocked(now, lockout) =>
+                {
+                    let detail = format!(
+                        "decision {} is pending, and would take the lock of {person} off the permit. Wait \
+                         for its verdict, or withdraw it",
+                        short(request)
+                    );
+                    Err(match Some(Instant::now()) < patience {
+                        true => Problem::unavailable("not_certified", detail),
+                        false => refusal(detail),
+                    })
+                }
                 known if node.boardable(now)(lockout) => {
                     let time = node.alarm_time(now);
                     Ok((
@@ -120,7 +134,10 @@ pub(super) async fn issue(
     }
     let board_by = checked.after(permit::BOARD_WITHIN);
     let board_by = boarding.isolated.until().map_or(board_by, |until| until.min(board_by));
-    let code = permit::encode(permit, board_by);
+    let check = ledger::Check { board_by, no_plant_is_heard: plant_heard == Some(false) };
+    let stamping = api.node.with(move |node, _, _| (node.stamp(&permit, check), permit));
+    let (stamp, permit) = stamping.await?;
+    let code = permit::encode(permit, check, stamp);
     let qr = permit::qr(&code).map_err(|it| Problem::unprocessable("too_large", it))?;
     Ok(Json(Permit {
         turbine,

@@ -35,11 +35,12 @@ pub async fn register(
         Ok((
             ledger.register().cloned(),
             offers.collect(),
-            ledger.revisions().cloned(),
+            (ledger.revisions().cloned(), ledger.plants().map(|all| all.cloned().collect())),
+            ledger.unfinished_groups().cloned().collect(),
             status.state,
         ))
     });
-    let (register, offers, revisions, state) = held.await?;
+    let (register, offers, (revisions, plants), unfinished_groups, state) = held.await?;
     let none = Refusal::NoRegister;
     let register =
         register.ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, none.code(), none))?;
@@ -52,6 +53,8 @@ pub async fn register(
         people: register.people().map(Into::into).collect(),
         offers,
         revisions,
+        plants,
+        unfinished_groups,
     }))
 }
 

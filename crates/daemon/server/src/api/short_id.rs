@@ -29,6 +29,12 @@ impl TryFrom<String> for ShortId {
     }
 }
 
+impl From<Hash> for ShortId {
+    fn from(id: Hash) -> ShortId {
+        ShortId(id..=id)
+    }
+}
+
 impl ShortId {
     /// Among the live grants and what is pending, which is all that a decision can cite.
     pub fn live(&self, node: &Node) -> Result<Hash, Problem> {

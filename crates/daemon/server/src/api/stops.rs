@@ -43,7 +43,7 @@ pub(super) fn shown_group(ledger: &Ledger, group: &ledger::Group) -> Group {
     Group { id: group.id, name: group.name.clone(), parts: group.parts.iter().map(part).collect() }
 }
 
-pub(super) fn obstacle(node: &Node, now: Now) -> impl Fn(&Lockout) -> Option<Obstacle> {
+pub(super) fn obstacle<'a>(node: &'a Node, now: Now) -> impl Fn(&'a Lockout) -> Option<Obstacle> {
     let (ledger, stopped, unsafe_part) = (node.ledger(), node.stopped(), node.unsafe_part(now));
     let stops = stops(node);
     move |lockout| {
@@ -51,23 +51,30 @@ pub(super) fn obstacle(node: &Node, now: Now) -> impl Fn(&Lockout) -> Option<Obs
         let part = lockout.dispatch.as_ref().and_then(|_| unsafe_part(lockout));
         let stop = stopped(lockout);
         let of_stop = stops.iter().find(|it| Some(it.id) == stop).map(Stop::in_words);
-        let of_part = part.as_ref().zip(ledger.group_of(lockout)).map(|(part, group)| {
-            let name = &group.name;
-            match group.parts.iter().any(|it| it.turbine == *part && ledger.lockout_of(it).is_none()) {
-                true => format!(
-                    "{part} of its group {name} has been RELEASED. Release the other parts, and lock the group out again."
+        let of_part = part.zip(ledger.group_of(lockout)).map(|(part, group)| {
+            let (turbine, name) = (part.turbine, &group.name);
+            match part.lockout {
+                None if part.has_joined_since => format!(
+                    "{turbine} has JOINED its group {name}, and is not locked out. Lock {turbine} out, and isolate it."
                 ),
-                false => format!("{part} of its group {name} is not known to be isolated, or is held."),
+                None => format!(
+                    "{turbine} of its group {name} has been RELEASED. Release the other parts, and lock the group out again."
+                ),
+                Some(it) if it.is_barred() && !lockout.is_barred() => {
+                    format!("{turbine} of its group {name} is NOT isolated.")
+                }
+                Some(_) => format!("{turbine} of its group {name} is not known to be isolated, or is held."),
             }
         });
         let detail = Vec::from_iter(of_stop.into_iter().chain(of_part)).join(" ");
+        let part = part.map(|it| it.turbine.clone());
         (stop.is_some() || part.is_some()).then_some(Obstacle { stop, part, detail })
     }
 }
 
 /// Whether it is only an isolation report or a heartbeat that another part has yet to get.
 pub(super) fn may_pass(node: &Node, now: Now, lockout: &Lockout, obstacle: &Obstacle) -> bool {
-    let mut parts = node.ledger().other_parts(lockout);
+    let mut parts = node.ledger().worksite(lockout).lockouts();
     let awaited =
         parts.find(|it| obstacle.part.as_ref() == Some(&it.turbine) && it.holds.is_empty());
     let isolation = awaited.filter(|_| obstacle.stop.is_none()).map(node.isolation(now));

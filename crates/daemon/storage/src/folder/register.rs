@@ -26,6 +26,7 @@ const TURBINES: Columns = &[
     // It has no effect. It is read so that an old sheet's row still equals the stored row.
     ("needs_isolation", Cell::Flag),
     ("groups", Cell::Text),
+    ("plant", Cell::Flag),
 ];
 const CREWS: Columns = &[("name", Cell::Name), ("vessel", Cell::Word)];
 const PEOPLE: Columns = &[
@@ -45,15 +46,17 @@ struct TurbineRow {
     platform: Option<String>,
     needs_isolation: Option<bool>,
     groups: Option<String>,
+    plant: Option<bool>,
 }
 
 impl From<TurbineRow> for Turbine {
     fn from(row: TurbineRow) -> Turbine {
-        let TurbineRow { name, latitude, longitude, platform, needs_isolation, groups } = row;
+        let TurbineRow { name, latitude, longitude, platform, needs_isolation, groups, plant } =
+            row;
         let names = groups.iter().flat_map(|cell| cell.split([';', ',', '|'])).map(str::trim);
         let groups = Vec::from_iter(names.filter(|it| !it.is_empty()).map(String::from));
         let groups = Some(groups).filter(|it| !it.is_empty());
-        Turbine { name, latitude, longitude, platform, needs_isolation, groups }
+        Turbine { name, latitude, longitude, platform, needs_isolation, groups, plant }
     }
 }
 
@@ -147,8 +150,11 @@ fn rows<T: DeserializeOwned>(
 pub fn endow(genesis: &mut Genesis, changes: Changes) -> Result<()> {
     let rows = changes.turbines.len() + changes.crews.len() + changes.people.len();
     ensure!(rows > 0, "--signing-origin needs --register");
-    let register = Register::default().amended(&changes.amendment_of(None)?, &genesis.roster());
-    genesis.inheritance = Some(Ledger::endow(register.context("the register is unsound")?));
+    let rows = changes.amendment_of(None)?;
+    ensure!(rows.plants.is_empty() || genesis.rules >= 9, "the column \"plant\" needs rules 9");
+    let register = Register::default().amended(&rows, &genesis.roster());
+    let register = register.context("the register is unsound")?;
+    genesis.inheritance = Some(Ledger::endow_with_plants(register, &rows.plants));
     Ok(())
 }
 

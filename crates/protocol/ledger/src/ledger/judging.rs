@@ -123,6 +123,9 @@ impl Ledger {
             self.work.open_annex(self.fleet, self.position());
             self.work.open_supplement(self.position());
         }
+        if Edition::of(self.roster()) >= Edition::Rules9 {
+            self.work.open_safeguards();
+        }
         self.roster().clone()
     }
 
@@ -164,6 +167,15 @@ impl Ledger {
             }
             Decision::Doubt(doubt) => {
                 if let Some(once) = self.work.first_of(doubt, &self.case(crypto, before, proposal))
+                    && self.roster().active(proposal.author()).is_some()
+                {
+                    self.work.restored.insert(once, proposal.author());
+                    self.decide(crypto, before, proposal, None, false, entries);
+                }
+            }
+            Decision::Reinstate(it) => {
+                let case = self.case(crypto, before, proposal);
+                if let Some(once) = self.work.first_reinstatement(it, &case)
                     && self.roster().active(proposal.author()).is_some()
                 {
                     self.work.restored.insert(once, proposal.author());
@@ -456,6 +468,7 @@ impl Ledger {
         scope.signed_by = self.work.spend_signatures(case);
         match verdict {
             Ok(Effect::Work(change)) => {
+                self.work.note_safeguards(case);
                 self.work.make(change, position, case.time, case.edition);
                 Doubt::ended_by(proposal.decision())
                     .iter()

@@ -21,8 +21,9 @@ use crate::merkle::Peaks;
 use crate::once::watermarks::{Watermarks, has_its_marks};
 use crate::work::Work;
 use crate::{
-    Aboard, Basis, Checkpoint, Decision, Doubt, Group, KeyHash, Lockout, Offer, Origin, Part,
-    Proposal, Readiness, Register, Request, Revisions, Stop, Stray, Unheeded, Vouches, words,
+    Aboard, Amendment, Basis, Checkpoint, Decision, Doubt, Entry, Group, KeyHash, Lockout, Offer,
+    Origin, Part, Proposal, Readiness, Register, Request, Revisions, Stop, Stray, Unheeded,
+    Vouches, Worksite, dispatch_made_with, words,
 };
 
 /// A winner is judged by a time that has passed, so its proposals may be a little later. Agreed
@@ -68,6 +69,9 @@ impl Ledger {
         if Edition::of(&genesis.roster()) >= Edition::Rules8 && order.size() == 0 {
             work.open_supplement(0);
         }
+        if Edition::of(&genesis.roster()) >= Edition::Rules9 && order.size() == 0 {
+            work.open_safeguards();
+        }
         Ok(Ledger {
             work,
             fleet: genesis.fleet(),
@@ -83,7 +87,15 @@ impl Ledger {
 
     /// What to put in a genesis file, for its fleet to start with this register.
     pub fn endow(register: Register) -> Inheritance {
-        let work = Work { register: Some(Arc::new(register)), ..Work::default() };
+        Ledger::endow_with_plants(register, &[])
+    }
+
+    /// The same, for a fleet on rules 9 that knows from the start whether these turbines have plants.
+    pub fn endow_with_plants(register: Register, plants: &[(String, bool)]) -> Inheritance {
+        let mut work = Work { register: Some(Arc::new(register)), ..Work::default() };
+        for (turbine, has_a_plant) in plants {
+            work.safeguards.get_or_insert_default().plants.set(turbine, *has_a_plant);
+        }
         let (order, agreed_time, watermarks) = <(Peaks, Timestamp, Watermarks)>::default();
         Inheritance(codec::encode(&(order, agreed_time, work, watermarks)))
     }
@@ -153,7 +165,9 @@ impl Ledger {
             return Vec::new();
         };
         let is_due = |it: &Doubt| {
-            (it.is_outdated_by(ours) || self.work.restored.doubts(it))
+            (it.is_outdated_by(ours)
+                || it.has_gained_a_tie(theirs, ours)
+                || self.work.restored.doubts(it))
                 && !earlier.work.restored.doubts(it)
         };
         Doubt::all(theirs).filter(is_due).collect()
@@ -161,6 +175,65 @@ impl Ledger {
 
     pub fn lockout_on(&self, turbine: &str) -> Option<&Lockout> {
         self.work.lockouts.on(turbine)
+    }
+
+    pub fn worksite<'a>(&'a self, lockout: &'a Lockout) -> Worksite<'a> {
+        Worksite::of(lockout, &self.work, self.roster())
+    }
+
+    /// Whether an entry made a lockout, a dispatch, a lock or a stop that no longer stands whole.
+    pub fn has_ended(&self, Entry { proposal, refusal, position, .. }: &Entry) -> bool {
+        let (id, is_over) = (proposal.id(), |grant| self.work.lockouts.around(grant).is_none());
+        let has_ended = match proposal.decision() {
+            Decision::StopWork { .. } => self.stops().all(|it| it.id != id),
+            _ if proposal.request().locks_out_and_dispatches().is_some() => {
+                is_over(dispatch_made_with(id))
+            }
+            Decision::Lockout { .. }
+            | Decision::LockoutGroup { .. }
+            | Decision::Dispatch { .. }
+            | Decision::Relieve { .. }
+            | Decision::LockOn { .. } => proposal.grants().any(is_over),
+            _ => false,
+        };
+        has_ended && refusal.is_none() && *position <= self.position()
+    }
+
+    /// Whether a turbine has a plant, if that is known. Only rules 9 keep it.
+    pub fn has_a_plant(&self, turbine: &str) -> Option<bool> {
+        self.work.has_a_plant(turbine)
+    }
+
+    /// The register's turbines that have a plant. None before rules 9.
+    pub fn plants(&self) -> Option<impl Iterator<Item = &String>> {
+        let rows = self.register().into_iter().flat_map(|it| it.turbines()).map(|it| &it.name);
+        let marked = rows.filter(|it| self.has_a_plant(it) == Some(true));
+        (Edition::of(self.roster()) >= Edition::Rules9).then_some(marked)
+    }
+
+    /// The groups that can't be locked out, since a change in several parts has yet to finish them.
+    pub fn unfinished_groups(&self) -> impl Iterator<Item = &String> {
+        self.work.unfinished_groups()
+    }
+
+    /// Whether a manual report counts for this lockout only while the plant bears it out.
+    pub fn needs_its_plant(&self, lockout: &Lockout) -> bool {
+        self.work.needs_its_plant(lockout)
+    }
+
+    /// The position that a manual report or a proving must name: that of the lockout's last retraction, or
+    /// else of the plant's bar that the lockout began under.
+    pub fn bar_to_answer(&self, lockout: &Lockout) -> Option<u64> {
+        lockout.retraction.or(self.work.inherited_bar(lockout))
+    }
+
+    /// The change, with each group that it takes a turbine out of, if the rules in force ask for those.
+    pub fn naming_what_it_leaves(&self, change: Amendment) -> Amendment {
+        let register = self.register().filter(|_| Edition::of(self.roster()) >= Edition::Rules9);
+        Amendment {
+            leaves: change.leaving(register.into_iter().flat_map(|it| it.turbines())),
+            ..change
+        }
     }
 
     /// Whether any turbine can be safe to board. That takes a register, and a head that was judged by rules 8.
@@ -206,9 +279,9 @@ impl Ledger {
         self.stops().find(|it| self.work.covers(it, turbine))
     }
 
-    /// Whether a stop covers its turbine, or another part of its group.
+    /// Whether a stop covers its turbine, or another turbine of its string.
     pub fn is_under(&self, lockout: &Lockout, stop: &Stop) -> bool {
-        self.work.is_under(lockout, stop)
+        self.worksite(lockout).is_under(stop)
     }
 
     /// Those of which some part is locked out.
@@ -280,13 +353,13 @@ impl Ledger {
         self.work.owner_of(fingerprint)
     }
 
-    /// The keys that wait to be enrolled.
     /// Who may sign a declaration. A fleet with no register has nobody.
     pub fn declarers(&self) -> Option<crate::Declarers> {
         let ended_keys = self.work.ended_keys.clone();
         Some(crate::Declarers::new(self.first_fleet(), self.register()?.clone(), ended_keys))
     }
 
+    /// The keys that wait to be enrolled.
     pub fn offers(&self) -> impl Iterator<Item = &Offer> {
         self.work.offers.iter().filter(|offer| self.agreed_time <= offer.until)
     }

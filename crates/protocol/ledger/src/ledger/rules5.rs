@@ -145,6 +145,7 @@ impl From<Work> for work::Work {
             settings: Default::default(),
             annex: Default::default(),
             supplement: None,
+            safeguards: None,
             offers: old.offers,
             spent: old.spent,
             withdrawn: old.withdrawn,

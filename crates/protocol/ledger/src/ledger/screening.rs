@@ -11,8 +11,8 @@ use crate::edition::Edition;
 use crate::names::has_same_readings;
 use crate::work::Case;
 use crate::{
-    Consent, Decision, Invalid, Lockout, Origin, Proposal, Refusal, Request, Restore, Scope,
-    Signer, Stop, is_same_name,
+    Consent, Decision, Invalid, Lock, Lockout, Origin, Proposal, Refusal, Request, Restore,
+    Safeguard, Scope, Signer, Stop, is_same_name,
 };
 
 impl Ledger {
@@ -47,6 +47,10 @@ impl Ledger {
         };
         if request.consent.is_some() && request.expires_at(now).is_some_and(|last| time > last) {
             return Err(Refusal::Expired);
+        }
+        // Rules 8 would grant it.
+        if let Decision::Clear { dispatch } = *decision {
+            self.work.ensure_crew_has_left_the_string(dispatch)?;
         }
         // A rival that is itself bound to lose blocks nothing, or a liar could block everything.
         let lockout = decision.cites().and_then(|grant| self.work.lockouts.around(grant));
@@ -165,12 +169,46 @@ impl Ledger {
 
     /// The stop that a pending proposal asks for, if a supervisor's signature on it holds and is unspent.
     pub fn would_stop(&self, proposal: &Proposal) -> Option<Stop> {
-        let Decision::StopWork { group } = proposal.decision() else { return None };
+        let decision = proposal.decision();
+        if !matches!(decision, Decision::StopWork { .. } | Decision::Reinstate(_)) {
+            return None;
+        }
         let crypto = &Crypto::new(self.fleet);
         let case = Case { time: proposal.made(), ..self.case(crypto, self.roster(), proposal) };
-        self.ensure_member(case.author, proposal.decision()).ok()?;
+        self.ensure_member(case.author, decision).ok()?;
         self.ensure_signed(&case).ok()?;
-        self.work.stop_of(group.as_ref(), &case).ok().filter(|_| !self.is_spent(proposal))
+        let stop = match decision {
+            Decision::StopWork { group } => self.work.stop_of(group.as_ref(), &case),
+            Decision::Reinstate(it) if let Safeguard::Stop(stop) = &**it => {
+                self.work.first_reinstatement(it, &case)?;
+                self.work.reinstated(stop)
+            }
+            _ => return None,
+        };
+        stop.ok().filter(|_| !self.is_spent(proposal))
+    }
+
+    /// The locks that a pending proposal would take off, or off their permit, if it were ordered at `now`.
+    pub fn would_end_locks(&self, proposal: &Proposal, now: Timestamp) -> Vec<&Lock> {
+        let (decision, request) = (proposal.decision(), proposal.request());
+        let ends = |lock: &&Lock| match decision {
+            Decision::LockOff { lock: id } => lock.id == *id,
+            Decision::Override(order) => order.remove.contains(&lock.person),
+            _ => true,
+        };
+        let ends_any = matches!(
+            decision,
+            Decision::LockOff { .. } | Decision::Override(_) | Decision::Relieve { .. }
+        );
+        let cited = decision.cites().filter(|_| ends_any && !proposal.has_expired(now));
+        let Some(lockout) = cited.and_then(|it| self.work.lockouts.around(it)) else {
+            return Vec::new();
+        };
+        let is_of_the_string = matches!(decision, Decision::Override(order) if order.release);
+        let parts = self.work.other_parts(lockout).filter(|_| is_of_the_string).chain([lockout]);
+        let unsigned = self.would_grant(proposal.author(), request, proposal.made());
+        let counts = unsigned.is_ok_and(|it| it.is_empty()) && !self.is_spent(proposal);
+        parts.flat_map(|it| &it.locks).filter(|it| counts && ends(it)).collect()
     }
 
     /// The lockouts that a proposal may yet put a hold on, if it is a restore that would be granted.
@@ -214,9 +252,7 @@ impl Ledger {
     ) -> Result<(), Refusal> {
         let crypto = &Crypto::new(self.fleet);
         self.ensure_member(author, &request.decision)?;
-        if !request.decision.is_known_to(Edition::of(self.roster())) {
-            return Err(Refusal::NeedsRules8);
-        }
+        request.decision.ensure_is_known_to(Edition::of(self.roster()))?;
         if let Decision::Motion(approved) = &request.decision {
             self.membership.check_approvals(
                 crypto,

@@ -37,7 +37,7 @@ impl Settings {
     }
 }
 
-/// A grant that would be older than this was given before the time went wrong.
+/// A deadline that would come so long before its grant was set before the time went wrong.
 const WORK_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// What a motion sets the time to.
@@ -77,9 +77,17 @@ impl Fall {
     /// Nothing shows when the time went wrong, so in doubt the deadline comes early and not late.
     pub fn redate(&self, since: &mut Timestamp, deadline: Option<&mut Timestamp>) {
         let is_wrong = *since > self.to;
-        let may_be_wrong = is_wrong || self.edition >= Edition::Rules7 && self.by <= WORK_MAX;
+        // An older grant may have been extended on the wrong time.
+        let could_move = |it: &Timestamp| it.before(self.by).after(WORK_MAX) >= *since;
+        let may_be_wrong = is_wrong
+            || self.edition >= Edition::Rules9 && deadline.as_deref().is_some_and(could_move)
+            || self.edition >= Edition::Rules7 && self.by <= WORK_MAX;
         let dates = deadline.filter(|_| may_be_wrong).into_iter().chain(is_wrong.then_some(since));
-        dates.for_each(|it| *it = it.before(self.by));
+        dates.for_each(|it| self.move_deadline(it));
+    }
+
+    pub fn move_deadline(&self, deadline: &mut Timestamp) {
+        *deadline = deadline.before(self.by);
     }
 }
 

@@ -94,6 +94,15 @@ pub(crate) enum Change {
 }
 
 impl Change {
+    /// The turbine whose lockout it makes, replaces or ends.
+    pub fn lockout_of(&self) -> Option<&String> {
+        match self {
+            Change::Put(lockout) | Change::Lift(lockout) => Some(&lockout.turbine),
+            Change::Free { turbine } => Some(turbine),
+            Change::Report { .. } | Change::RetractId { .. } => None,
+        }
+    }
+
     /// The turbine whose bar it ends.
     pub fn lifts(&self) -> Option<&String> {
         match self {
@@ -221,6 +230,13 @@ impl Lockouts {
                 .dispatch
                 .iter_mut()
                 .for_each(|it| fall.redate(&mut it.since, Some(&mut it.due)));
+            if fall.edition >= Edition::Rules9 {
+                lockout
+                    .holds
+                    .iter_mut()
+                    .flat_map(|it| &mut it.due)
+                    .for_each(|it| fall.move_deadline(it));
+            }
             let locks = lockout
                 .locks
                 .iter_mut()

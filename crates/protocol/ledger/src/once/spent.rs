@@ -11,6 +11,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Timestamp};
 
+use crate::edition::Edition;
+use crate::work::Case;
 use crate::{PersonalKey, Register};
 
 /// A signature is remembered for this long after it is ordered, which is time for the rest of its
@@ -65,12 +67,22 @@ impl Marks {
         self.kept.iter().any(|(it, _)| *it == signed)
     }
 
-    fn insert(&mut self, signed: Signed, now: Timestamp, kept_for: Duration) {
-        let Marks { kept, horizons } = self;
+    fn insert(&mut self, signed: Signed, case: &Case, kept_for: Duration) {
+        let (Marks { kept, horizons }, now) = (self, case.time);
         kept.insert(kept.partition_point(|(it, _)| *it < signed), (signed, now));
         let (surplus, spare) =
             (kept.len().saturating_sub(KEPT_MAX), kept.len().saturating_sub(KEPT_MIN));
-        let mut forgotten: Vec<_> = kept.drain(..surplus).collect();
+        // One that has waited in a cut has an old date. To forget it as it is ordered would put the rest of
+        // its node's backlog behind the horizon, as older rules do.
+        let age = |(it, ordered): &(Signed, Timestamp)| match case.edition >= Edition::Rules9 {
+            true => it.at.max(*ordered),
+            false => it.at,
+        };
+        let mut forgotten = Vec::new();
+        for _ in 0..surplus {
+            let oldest = (0..kept.len()).min_by_key(|&at| age(&kept[at]));
+            forgotten.extend(oldest.map(|at| kept.remove(at)));
+        }
         // One that is dated ahead stays until its date, or its horizon would bar what is yet to come.
         let is_old =
             |(it, ordered): &mut (Signed, Timestamp)| now.since(it.at.max(*ordered)) > kept_for;
@@ -91,10 +103,10 @@ impl Reports {
         self.0.get(&key.hash()).is_some_and(|it| it.contains(signed))
     }
 
-    pub fn insert(&mut self, key: &PersonalKey, signed: Signed, now: Timestamp) {
+    pub fn insert(&mut self, key: &PersonalKey, signed: Signed, case: &Case) {
         let marks = self.0.entry(key.hash()).or_default();
-        marks.insert(signed, now, Duration::MAX);
-        marks.redate(now);
+        marks.insert(signed, case, Duration::MAX);
+        marks.redate(case.time);
     }
 
     pub fn redate(&mut self, now: Timestamp) {
@@ -116,11 +128,11 @@ impl Spent {
         self.by_key.get(&key.hash()).is_some_and(|it| it.remembers(signed))
     }
 
-    pub fn insert(&mut self, person: &str, key: &PersonalKey, signed: Signed, now: Timestamp) {
-        let latest = (signed.at.min(now), signed.via);
+    pub fn insert(&mut self, person: &str, key: &PersonalKey, signed: Signed, case: &Case) {
+        let latest = (signed.at.min(case.time), signed.via);
         let last = self.last.entry(person.into()).or_insert(latest);
         *last = latest.max(*last);
-        self.by_key.entry(key.hash()).or_default().insert(signed, now, RECENT);
+        self.by_key.entry(key.hash()).or_default().insert(signed, case, RECENT);
     }
 
     /// For a time that has been set back. A horizon ahead of it would bar every new signature. What

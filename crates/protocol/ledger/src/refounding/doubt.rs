@@ -11,7 +11,9 @@
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::Hash;
 
-use crate::{Act, Crew, Decision, Person, PersonalKey, Register, Role, Turbine};
+use crate::{
+    Act, Crew, Decision, PARTS_MAX, Person, PersonalKey, Register, Role, Turbine, is_same_name,
+};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
@@ -50,7 +52,7 @@ impl Doubt {
         rows.people.iter().flat_map(Doubt::of).chain(turbines).chain(crews).collect()
     }
 
-    /// A key is the same under any spelling of its owner's name. A turbine's position and groups are never in doubt.
+    /// A key is the same under any spelling of its owner's name. A turbine's doubt holds whatever its position and groups.
     pub(crate) fn id(&self) -> Hash {
         match self {
             Doubt::Key { key, .. } => Hash::of("key in doubt", key),
@@ -96,6 +98,19 @@ impl Doubt {
                 .is_ok_and(|it| Doubt::Turbine(it.clone()).id() == self.id()),
             Doubt::Crew(row) => register.crew(&row.name) == Ok(row),
         }
+    }
+
+    /// Whether it is of a turbine that a `later` register has in a further group, or on a longer string.
+    pub(crate) fn has_gained_a_tie(&self, register: &Register, later: &Register) -> bool {
+        let Doubt::Turbine(row) = self else { return false };
+        let has_grown = |group: &String| {
+            let was = Vec::from_iter(register.members_of(group));
+            // A group that is too large to be locked out ties no turbine to another.
+            was.len() <= PARTS_MAX && later.members_of(group).any(|it| !was.contains(&it))
+        };
+        let is_new = |group: &String| row.groups.iter().all(|it| !is_same_name(it, group));
+        later.turbine(&row.name).is_ok_and(|it| it.groups.iter().any(is_new))
+            || row.groups.iter().any(has_grown)
     }
 
     /// Whether to go by this would allow what a `later` register does not, or miss an alarm.

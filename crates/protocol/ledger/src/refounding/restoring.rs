@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, MemberId, Timestamp};
 
-use crate::{Doubt, Enclosed, Forward, Owner, PersonalKey};
+use crate::{Doubt, Enclosed, Forward, Owner, PersonalKey, Stop};
 
 /// Past this many since a refounding, which is several for each turbine, a member is kept to its share.
 const CROWDED: usize = 4096;
@@ -75,6 +75,21 @@ impl Restore {
     pub(crate) fn hold(&self) -> Hold {
         Hold { id: Hash::of("hold", &(&self.turbine, &self.grant)), ..self.grant.clone() }
     }
+}
+
+/// What protected turbines in a former fleet and is no grant. It comes back on one survivor's word, since
+/// it only adds protection, and controllers can end it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Safeguard {
+    Stop(Stop),
+    /// These turbines have plants.
+    Plants(Vec<String>),
+}
+
+impl Safeguard {
+    /// So many of the longest names fit a proposal. A longer list is brought in several.
+    pub const TURBINES_MAX: usize = 12;
 }
 
 /// A key that a former fleet had replaced, or removed with its owner.

@@ -299,7 +299,8 @@ impl Work {
             }
             (Register(rows), _) => self.register().is_ok_and(|register| {
                 let premise = self.premise_of(rows, Rules7);
-                let mut parts = register.has_parts_of(rows);
+                let plants = rows.plants.iter().map(|(it, has)| self.has_a_plant(it) == Some(*has));
+                let mut parts = register.has_parts_of(rows).chain(plants);
                 // A sheet may have rows that change nothing.
                 match consent.iter().any(|it| it.after.contains(&premise)) {
                     true => parts.all(|it| it),
@@ -331,6 +332,7 @@ impl Work {
             (Forward(_) | Recall(_) | Restore(_) | Decision::Void(_) | Decision::Doubt(_), _) => {
                 false
             }
+            (Reinstate(_), _) => false,
         }
     }
 
@@ -482,7 +484,7 @@ impl Work {
         let unspent = self.enrolled_signatories(case).into_iter().filter(|it| !it.is_spent);
         for Person { name, key, .. } in Vec::from_iter(unspent.map(|it| it.person.clone())) {
             if let Some(key) = key.filter(|_| !spent.contains(&name)) {
-                self.spent.insert(&name, &key, self.challenge(case).1, case.time);
+                self.spent.insert(&name, &key, self.challenge(case).1, case);
                 spent.push(name);
             }
         }

@@ -4,7 +4,9 @@
 //! So all that watches over a turbine watches over a part. The group only ties them:
 //!
 //! - All parts are locked out by one decision, or none. They stay its parts, whatever the register says later.
-//! - No part is released while any part has a lock, a hold or a crew.
+//!   A turbine that the register adds to the group counts as a part too: see [`Worksite`](crate::Worksite).
+//! - No part is released while any part has a lock, a hold or a crew, and no crew is cleared while it has a
+//!   lock on any part.
 //! - A NOT isolated on one part bars all.
 //! - No part is safe unless every part is still locked out and has its own isolation report or
 //!   proving.
@@ -16,7 +18,7 @@ use tidewatch_fleet::{Hash, Timestamp};
 
 use super::{Case, Change, Work};
 use crate::lockouts::{self, Lockouts};
-use crate::{Aboard, Basis, Decision, Lockout, Override, Refusal, is_same_name};
+use crate::{Aboard, Basis, Decision, Lock, Lockout, Override, Refusal, is_same_name};
 
 /// A request names them all, for its signer to read. A long string has a dozen turbines and two breakers.
 pub const PARTS_MAX: usize = 32;
@@ -87,6 +89,29 @@ impl Work {
         parts.filter(move |it| it.lockout != own).filter_map(|it| it.live(&self.lockouts))
     }
 
+    /// The turbines that the register has put into a group since that group was locked out.
+    pub(super) fn joined_since<'a>(&'a self, group: &'a Group) -> impl Iterator<Item = &'a String> {
+        let members = self.register.iter().flat_map(|it| it.members_of(&group.name));
+        members.filter(|turbine| group.parts.iter().all(|it| it.turbine != **turbine))
+    }
+
+    /// Whether a lock on this part, or on another, belongs to the crew that is sent to this part.
+    pub(super) fn was_sent_to(&self, lockout: &Lockout, (part, lock): (&Lockout, &Lock)) -> bool {
+        let is_its_own_crews = part.id != lockout.id && self.is_dispatched(part, &lock.person);
+        !is_its_own_crews && self.is_dispatched(lockout, &lock.person)
+    }
+
+    /// A crew is sent to one end of a cable, and hangs its locks at both.
+    pub(crate) fn ensure_crew_has_left_the_string(&self, dispatch: Hash) -> Result<(), Refusal> {
+        let (lockout, _) = self.lockouts.live_dispatch(dispatch)?;
+        let mut locks =
+            self.other_parts(lockout).flat_map(|part| part.locks.iter().map(move |it| (part, it)));
+        locks.find(|&it| self.was_sent_to(lockout, it)).map_or(Ok(()), |(part, lock)| {
+            let (person, turbine) = (lock.person.clone(), part.turbine.clone());
+            Err(Refusal::CrewLockedOn { person, turbine, lock: lock.id })
+        })
+    }
+
     /// Whether the lockout, or another part of its group, has this grant.
     pub fn is_tied_to(&self, lockout: &Lockout, grant: Hash) -> bool {
         self.other_parts(lockout).chain([lockout]).flat_map(Lockout::grants).any(|it| it == grant)
@@ -101,6 +126,9 @@ impl Work {
         let (name, rows) = self.register()?.group(group)?;
         if !rows.iter().map(|it| &it.name).eq(turbines) {
             return Err(Refusal::NotAsSigned);
+        }
+        if self.unfinished_groups().any(|it| is_same_name(it, name)) {
+            return Err(Refusal::GroupUnfinished { name: name.clone() });
         }
         let parts = turbines.iter().enumerate().map(|(index, turbine)| Part {
             turbine: turbine.clone(),
@@ -129,6 +157,12 @@ impl Work {
             && let Some(lockout) = self.lockouts.on(turbine)
         {
             self.other_parts(lockout).try_for_each(ensure_empty)?;
+            let groups = self.supplement.iter().flat_map(|it| it.groups.iter());
+            let joined = groups.filter(|group| {
+                self.safeguards.is_some() && self.joined_since(group).any(|it| it == turbine)
+            });
+            let parts = joined.flat_map(|it| &it.parts);
+            parts.filter_map(|it| it.live(&self.lockouts)).try_for_each(ensure_empty)?;
         }
         Ok(change)
     }

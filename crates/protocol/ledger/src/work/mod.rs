@@ -8,10 +8,13 @@ pub(crate) mod annex;
 mod authority;
 pub(crate) mod ended_keys;
 pub(crate) mod groups;
+pub(crate) mod plants;
 mod retracting;
 mod rules7;
+pub(crate) mod safeguards;
 pub(crate) mod stops;
 pub(crate) mod supplement;
+pub(crate) mod worksite;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,6 +26,7 @@ use tidewatch_fleet::{Crypto, Hash, MemberId, MemberSet, Roster, Timestamp};
 use self::annex::Annex;
 use self::ended_keys::EndedKeys;
 use self::groups::Group;
+use self::safeguards::Safeguards;
 use self::stops::Stop;
 use self::supplement::Supplement;
 use crate::edition::Edition;
@@ -37,8 +41,8 @@ use crate::refounding::restoring::Restored;
 use crate::{
     Act, Amendment, Boarding, Decision, Dispatch, Doubt, Flaw, Grant, Held, Hold, Isolation, Lock,
     Lockout, Owner, PersonalKey, Proposal, ProvedDead, REFOUNDING_STEP, Refusal, Register, Request,
-    Restore, Retracted, Role, Scope, Turbine, Void, dispatch_made_with, has_same_readings,
-    is_same_name,
+    Restore, Retracted, Role, Safeguard, Scope, Turbine, Void, dispatch_made_with,
+    has_same_readings, is_same_name,
 };
 
 /// A crew is overdue after an offshore shift, unless its dispatch says otherwise.
@@ -80,6 +84,8 @@ pub(crate) struct Work {
     pub annex: Annex,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub supplement: Option<Supplement>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub safeguards: Option<Safeguards>,
 }
 
 /// A key that waits to be enrolled. It can do nothing yet.
@@ -145,6 +151,8 @@ pub(crate) enum Change {
     Parts(Vec<lockouts::Change>, Option<Group>),
     Stop(Stop),
     Resume(Hash),
+    /// Only what [`Work::note_safeguards`] does.
+    Safeguards,
 }
 
 impl Work {
@@ -167,6 +175,7 @@ impl Work {
             settings,
             annex,
             supplement,
+            safeguards,
         } = self;
         let judged = (spent, withdrawn, retakes, forwarded, repeats);
         (
@@ -178,7 +187,7 @@ impl Work {
             restored,
             ended_keys,
             older_grants,
-            crate::grown::settings_with(settings, annex, supplement.as_ref()),
+            crate::grown::settings_with(settings, annex, supplement.as_ref(), safeguards.as_ref()),
         )
     }
 
@@ -232,8 +241,19 @@ impl Work {
                 {
                     self.lockouts.on(turbine).inspect(|it| supplement.groups.release(it.id));
                 }
-                return self.lockouts.make(change, position, edition);
+                let turbine = change.lockout_of().filter(|_| self.safeguards.is_some()).cloned();
+                let before = turbine.as_ref().and_then(|it| self.lockouts.on(it)).cloned();
+                self.lockouts.make(change, position, edition);
+                match (turbine, before, &mut self.safeguards) {
+                    (Some(turbine), Some(before), Some(safeguards)) => {
+                        safeguards.forget_ended(&before, self.lockouts.on(&turbine))
+                    }
+                    (Some(turbine), None, _) => self.inherit_plants_bar(&turbine, position),
+                    _ => {}
+                }
+                return;
             }
+            Change::Safeguards => {}
             Change::Parts(changes, group) => {
                 if let Some((supplement, group)) = self.supplement.as_mut().zip(group) {
                     supplement.groups.insert(group);
@@ -241,7 +261,13 @@ impl Work {
                 let changes = changes.into_iter().map(Change::Lockouts);
                 return changes.for_each(|it| self.make(it, position, time, edition));
             }
-            Change::Stop(stop) => self.supplement.get_or_insert_default().stops.push(stop),
+            Change::Stop(stop) => {
+                let stops = &mut self.supplement.get_or_insert_default().stops;
+                match stops.iter_mut().find(|it| edition >= Edition::Rules9 && it.id == stop.id) {
+                    Some(standing) => standing.turbines.extend(stop.turbines),
+                    None => stops.push(stop),
+                }
+            }
             Change::Resume(stop) => {
                 let supplement = self.supplement.get_or_insert_default();
                 supplement.stops.retain(|it| it.id != stop);
@@ -316,6 +342,7 @@ impl Work {
     /// Nothing may last longer because the time has been set back.
     pub fn redate(&mut self, fall: Fall) {
         self.lockouts.redate(fall);
+        self.safeguards.iter_mut().for_each(|it| it.redate(fall));
         self.spent.redate(fall.to);
         self.annex.reports.redate(fall.to);
         self.ended_keys.redate(fall.to);
@@ -351,7 +378,7 @@ impl Work {
     /// Before anything else, so that a slip of the finger is answered as one.
     pub fn check_names(&self, case: &Case) -> Result<(), Refusal> {
         let decision = &case.request.decision;
-        decision.is_known_to(case.edition).then_some(()).ok_or(Refusal::NeedsRules8)?;
+        decision.ensure_is_known_to(case.edition)?;
         if let Some(register) = &self.register {
             let mut turbines = case.request.locks_out(case.edition).iter();
             turbines.try_for_each(|it| register.turbine(it).map(drop))?;
@@ -377,6 +404,10 @@ impl Work {
                 lockouts.retract(vec![turbine.clone()], report(false), case.token())
             }
             Decision::Doubt(it) => return Ok(Change::Doubt(Doubt::clone(it), report(false))),
+            Decision::Reinstate(it) => match &**it {
+                Safeguard::Stop(stop) => return self.reinstate(stop),
+                Safeguard::Plants(_) => return Ok(Change::Safeguards),
+            },
             Decision::EndHold { hold, .. } => lockouts.end_hold(hold),
             // It was final, and it still does what a lockout is for.
             Decision::Lockout { turbine }
@@ -404,7 +435,13 @@ impl Work {
                 lockouts
                     .relieve(*dispatch, sent(crew)?, |on, it| self.is_dispatched(on, &it.person))
             }
-            Decision::Clear { dispatch } => lockouts.clear(*dispatch),
+            Decision::Clear { dispatch } => {
+                let change = lockouts.clear(*dispatch)?;
+                if case.edition >= Edition::Rules9 {
+                    self.ensure_crew_has_left_the_string(*dispatch)?;
+                }
+                Ok(change)
+            }
             Decision::Release { lockout } => lockouts.release(*lockout),
             Decision::LockOn { lockout, person } => {
                 let person = self.register()?.person(person)?.name.clone();
@@ -428,6 +465,10 @@ impl Work {
             {
                 Err(Refusal::Unchecked)
             }
+            Decision::Isolation { lockout, after, source: None } => {
+                let after = self.beyond_inherited_bar(*lockout, *after)?;
+                lockouts.isolate(*lockout, after, report(true))
+            }
             Decision::Isolation { lockout, after, source } => lockouts.isolate(
                 *lockout,
                 *after,
@@ -442,7 +483,8 @@ impl Work {
                 let lifts =
                     case.edition == Edition::Rules6 || !row.is_ok_and(|it| it.platform.is_some());
                 let report = ProvedDead { by, countersigned_by, since, until };
-                lockouts.prove_dead(*lockout, *after, report, lifts)
+                let after = self.beyond_inherited_bar(*lockout, *after)?;
+                lockouts.prove_dead(*lockout, after, report, lifts)
             }
             Decision::Retraction(it) => self.retract(it, report(false), case),
             Decision::OfferKey { person, key } => {
@@ -543,6 +585,14 @@ impl Work {
         counts.then_some(once)
     }
 
+    /// As [`Work::first_of`], for a safeguard that a survivor brings.
+    pub fn first_reinstatement(&self, safeguard: &Safeguard, case: &Case) -> Option<Hash> {
+        let once = Hash::of("reinstated", &(case.crypto.fleet(), safeguard));
+        let counts =
+            self.step() > 0 && self.restored.has_room(case.author) && !self.restored.contains(once);
+        counts.then_some(once)
+    }
+
     /// A void says all that a doubt of its key would, so whoever enrols that key again has answered both.
     pub fn spend_doubt(&mut self, void: &Void, crypto: &Crypto) {
         let doubt = Doubt::Key { person: void.person.clone(), key: void.key.clone() };
@@ -621,7 +671,10 @@ impl Work {
             (it.clone(), Hold { id: Hash::of("hold", &(hold.id, it.id)), ..hold.clone() })
         });
         for (live, hold) in Vec::from_iter(others).into_iter().chain([(own, hold)]) {
-            if !live.as_holds().any(|it| it.is_like(grant) || it == hold) {
+            // People on one part of a string hold every part, unless the string is tied again.
+            let is_on_another_part = case.edition >= Edition::Rules9
+                && self.other_parts(&live).flat_map(Lockout::as_holds).any(|it| it.is_like(grant));
+            if !is_on_another_part && !live.as_holds().any(|it| it.is_like(grant) || it == hold) {
                 self.lockouts.make(live.held_by(hold), position, case.edition);
             } else if live.changed_at == position && case.edition >= Edition::Rules7 {
                 // It has just been granted again, and its time counted afresh.
@@ -703,6 +756,15 @@ impl Work {
         if case.edition >= Edition::Rules7 {
             self.ensure_no_key_returns(before, amendment)?;
             self.ensure_crews_stay(before, &after)?;
+        }
+        if case.edition >= Edition::Rules9 {
+            self.check_plants(&amendment.plants, &after)?;
+            let mut unfinished = amendment.whole_groups.iter().filter(|(_, is_whole)| !is_whole);
+            unfinished.try_for_each(|(group, _)| after.one_group(group).map(drop))?;
+            let leaves = amendment.leaving(before.turbines());
+            if let Some(unnamed) = leaves.iter().find(|it| !amendment.leaves.contains(it)) {
+                Flaw::LeavesAGroup.unless(false, &unnamed.turbine)?;
+            }
         }
         Ok(Change::Register(after))
     }

@@ -91,9 +91,9 @@ impl Work {
         }
         let (Reporter { name, key, is_enrolled }, signed) =
             (self.who_signed(case)?, self.challenge(case).1);
-        self.annex.reports.insert(&key, signed, case.time);
+        self.annex.reports.insert(&key, signed, case);
         if is_enrolled {
-            self.spent.insert(&name, &key, signed, case.time);
+            self.spent.insert(&name, &key, signed, case);
         }
         Some(name)
     }

@@ -66,9 +66,9 @@ impl Work {
     ) -> Option<String> {
         let (name, key) = self.reporter(it, case).map(|it| (it.name.to_owned(), it.key.clone()))?;
         let signed = self.challenge(case).1;
-        self.spent.insert(&name, &key, signed, case.time);
+        self.spent.insert(&name, &key, signed, case);
         if case.edition >= Edition::Rules7 {
-            self.annex.reports.insert(&key, signed, case.time);
+            self.annex.reports.insert(&key, signed, case);
         }
         Some(name)
     }

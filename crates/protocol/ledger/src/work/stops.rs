@@ -136,6 +136,26 @@ impl Work {
             .ok_or(Refusal::TooManyStops)
     }
 
+    /// A stop that a survivor of a refounding brings with no entry. It joins the signed stop, if that stands.
+    /// Otherwise it gets an id of its own, or a liar could give it that of a stop which is yet to come.
+    pub(crate) fn reinstated(&self, brought: &Stop) -> Result<Stop, Refusal> {
+        let register = self.register()?;
+        let signed = self.stops().find(|it| (it.id, &it.group) == (brought.id, &brought.group));
+        let own_id = || Hash::of("reinstated stop", &(brought.id, &brought.group));
+        let mut stop = Stop { id: signed.map_or_else(own_id, |it| it.id), ..brought.clone() };
+        stop.take_in_newcomers(register);
+        stop.turbines.retain(|it| register.turbine(it).is_ok());
+        Ok(stop)
+    }
+
+    /// Half of the room is kept for the stops that supervisors sign.
+    pub(super) fn reinstate(&self, brought: &Stop) -> Result<Change, Refusal> {
+        let stop = self.reinstated(brought)?;
+        let has_room =
+            self.stops().count() < STOPS_MAX / 2 || self.stops().any(|it| it.id == stop.id);
+        has_room.then_some(Change::Stop(stop)).ok_or(Refusal::TooManyStops)
+    }
+
     pub(super) fn resume(&self, stop: Hash, group: &Option<String>) -> Result<Change, Refusal> {
         let standing = self.stops().find(|it| it.id == stop).ok_or(Refusal::NoSuchStop)?;
         (standing.group == *group).then_some(Change::Resume(stop)).ok_or(Refusal::NotAsSigned)

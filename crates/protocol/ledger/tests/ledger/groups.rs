@@ -23,20 +23,20 @@ pub fn string() -> Amendment {
 }
 
 impl Fleet {
-    fn lock_out_group(&mut self, name: &str) -> Result<Hash, Refusal> {
+    pub fn lock_out_group(&mut self, name: &str) -> Result<Hash, Refusal> {
         let decision = self.ledger.register().unwrap().lockout_of_group(name)?;
         self.ask(0, &["sam"], decision)
     }
 
     /// With the lockouts of T001 and T002, and crew C1 on T001.
-    fn on_a_string() -> (Fleet, [Hash; 2], Hash) {
+    pub fn on_a_string() -> (Fleet, [Hash; 2], Hash) {
         let mut fleet = Fleet::with(&string());
         let id = fleet.lock_out_group("S1").unwrap();
         let crew = fleet.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
         (fleet, [id, part_id(id, 1)], crew)
     }
 
-    fn part(&self, turbine: &str) -> &Lockout {
+    pub fn part(&self, turbine: &str) -> &Lockout {
         self.ledger.lockout_on(turbine).unwrap()
     }
 

@@ -70,7 +70,9 @@ fn a_retraction_from_before_a_lockout_holds_until_a_report_under_it() {
         let crew = fleet.ask(0, &["sam"], dispatch(id, "C1")).unwrap();
         assert_eq!(fleet.ledger.is_retracted("T002"), is_barred);
         assert!(!fleet.live().is_safe_to_board());
-        isolate(&mut fleet, None).unwrap();
+        let bar = fleet.ledger.bar_to_answer(fleet.live());
+        assert_eq!(bar.is_some(), is_barred);
+        isolate(&mut fleet, bar).unwrap();
         assert!(fleet.live().is_safe_to_board());
         fleet.ask(0, &["sam"], Clear { dispatch: crew }).unwrap();
         fleet.ask(0, &["sam"], Release { lockout: id }).unwrap();

@@ -166,3 +166,11 @@ fn voters_that_do_not_know_the_time_void_what_frees_and_end_a_proving_and_move_n
         fleet.ask(2, &["ada"], Decision::LockOff { lock }).unwrap();
     }
 }
+
+#[test]
+fn a_deadline_that_was_extended_on_the_wrong_time_moves_back_though_its_crew_was_sent_before() {
+    let (mut fleet, _, crew) = Fleet::at_work();
+    after_a_year_ahead(&mut fleet, |fleet| fleet.extend_by(crew, MINUTE * 10));
+    let due = fleet.live().dispatch.as_ref().unwrap().due;
+    assert!((fleet.time..=fleet.time.after(MINUTE * 11)).contains(&due), "{due:?}");
+}

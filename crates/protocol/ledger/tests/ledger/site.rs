@@ -121,6 +121,7 @@ impl Fleet {
     }
 
     pub fn change(&mut self, rows: Amendment) -> Result<Hash, Refusal> {
+        let rows = self.ledger.naming_what_it_leaves(rows);
         self.ask(0, &["cat", "cy"], Decision::Register(rows.into()))
     }
 

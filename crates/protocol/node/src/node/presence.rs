@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Now, Timestamp};
-use tidewatch_ledger::{Basis, Ledger, Lockout, ProvedDead, Stop};
+use tidewatch_ledger::{Basis, Check, Ledger, Lockout, Permit, ProvedDead, SitePart, Stamp, Stop};
 use tidewatch_mesh::Class;
 use tidewatch_observed::sessions::{Heard, List};
 
@@ -123,10 +123,27 @@ impl Node {
         }
     }
 
-    /// Gives the turbine of another part of its group that keeps a lockout from being safe.
-    pub fn unsafe_part(&self, now: Now) -> impl Fn(&Lockout) -> Option<String> {
+    /// Gives another turbine of its string that keeps a lockout from being safe.
+    pub fn unsafe_part<'a>(&'a self, now: Now) -> impl Fn(&'a Lockout) -> Option<SitePart<'a>> {
         let is_sound = self.is_sound(now);
-        move |lockout| first_unsafe_part(self.ledger(), lockout, &is_sound).cloned()
+        move |lockout| first_unsafe_part(self.ledger(), lockout, &is_sound)
+    }
+
+    /// Gives someone on a lockout's permit whose lock a request that is pending here would take off or
+    /// relieve, and that request. A permit that named them would outlast their lock.
+    pub fn being_unlocked<'a>(&'a self, now: Now, lockout: &Lockout) -> Option<(&'a String, Hash)> {
+        let (ledger, time) = (self.ledger(), self.ledger().agreed_time());
+        let permitted = ledger.permitted(lockout);
+        self.rivals().chain(self.in_doubt(now)).find_map(|request| {
+            let mut ended = ledger.would_end_locks(request, time).into_iter();
+            let lock =
+                ended.find(|it| lockout.locks.contains(it) && permitted.contains(&it.person))?;
+            Some((&lock.person, request.id()))
+        })
+    }
+
+    pub fn stamp(&self, permit: &Permit, check: Check) -> Stamp {
+        permit.stamp(&self.agreement.crypto, (self.me, &self.key), check)
     }
 
     /// Tells whether a lockout's own turbine is known to be dead, and nothing holds it. A node that can save
@@ -276,11 +293,13 @@ impl Node {
 
 fn first_unsafe_part<'a>(
     ledger: &'a Ledger,
-    lockout: &Lockout,
+    lockout: &'a Lockout,
     is_sound: impl Fn(&Lockout) -> bool,
-) -> Option<&'a String> {
-    let mut others = ledger.group_of(lockout)?.parts.iter().filter(|it| it.lockout != lockout.id);
-    others.find(|it| !ledger.lockout_of(it).is_some_and(&is_sound)).map(|it| &it.turbine)
+) -> Option<SitePart<'a>> {
+    let unsafe_parts =
+        ledger.worksite(lockout).parts().filter(|it| !it.lockout.is_some_and(&is_sound));
+    // A part that is only awaited must not hide one that is known to be live.
+    unsafe_parts.min_by_key(|it| it.lockout.is_some_and(|it| !it.is_barred()))
 }
 
 fn on_the_wall(now: Now, uptime: Duration) -> Timestamp {

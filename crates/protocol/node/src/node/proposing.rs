@@ -28,6 +28,14 @@ pub enum Known {
     Ordered(Entry),
 }
 
+impl Known {
+    pub fn proposal(&self) -> &Proposal {
+        match self {
+            Known::Pending(proposal) | Known::Ordered(Entry { proposal, .. }) => proposal,
+        }
+    }
+}
+
 impl Node {
     /// Signs a proposal. It may be acknowledged once [`Effect::Saved`] follows with its id. For a
     /// retraction that is [`Node::repeated`], it is the id of the renewal.

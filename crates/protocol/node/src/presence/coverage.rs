@@ -7,7 +7,8 @@
 //! stands only while each bridge still reports that connection.
 //!
 //! A plant's fresh `true` links the report to every bridge that is listening now. A manual report
-//! does the same, and also retires the bridges that have stopped reporting.
+//! does the same, and also retires the bridges that have stopped reporting. But a silent bridge that has heard
+//! the plant may be keeping a `false` from the fleet, so a manual report alone does not retire that bridge.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -31,7 +32,7 @@ type Links = BTreeMap<Listener, Link>;
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Coverage {
     pub ended: Option<Ended>,
-    /// Only the keys count. The decision log's layout has a link beside each.
+    /// Each with [`Link::HasHeardItsPlant`] once it has. Any other link beside a listener means nothing.
     listeners: Links,
     /// A bridge has gone whose name was not kept.
     pub misses_a_bridge: bool,
@@ -72,6 +73,8 @@ enum Link {
     /// The bridge must keep this connection, and go on hearing its plant.
     Through(u32),
     Broken,
+    /// Only beside a listener.
+    HasHeardItsPlant,
 }
 
 impl Link {
@@ -155,6 +158,9 @@ impl Coverage {
             }
             self.add(now, listener, reports);
         }
+        if reports(listener).is_some_and(|it| it.objects || it.isolated.is_some()) {
+            self.listeners.entry(listener.clone()).and_modify(|it| *it = Link::HasHeardItsPlant);
+        }
         let link = self.isolation_report.as_mut().and_then(|it| it.links.get_mut(listener));
         if let Some((link, hearing)) = link.zip(reports(listener)) {
             *link = link.follow(now, hearing);
@@ -186,11 +192,23 @@ impl Coverage {
 
     /// A person has made sure of the turbine, so no earlier gap matters. A bridge that reports and is not
     /// listening would miss the plant's next `false`, so its link is broken from the start.
-    pub fn said_by_hand(&self, lockout: Hash, reports: &impl Reports) -> Coverage {
-        let link = |it: &Listener| Some((it.clone(), Link::to(reports(it)?)));
-        let links = Links::from_iter(self.listeners().filter_map(link));
+    ///
+    /// If `ledger_guards_plant`, the ledger says whether the turbine has a plant, and every reader goes by that.
+    pub fn said_by_hand(
+        &self,
+        lockout: Hash,
+        ledger_guards_plant: bool,
+        reports: &impl Reports,
+    ) -> Coverage {
+        let may_retire_any = ledger_guards_plant || !self.confirming(lockout, reports).is_empty();
+        let mut listeners = self.listeners.clone();
+        listeners.retain(|it, past| {
+            reports(it).is_some() || *past == Link::HasHeardItsPlant && !may_retire_any
+        });
+        let link = |it: &Listener| (it.clone(), reports(it).map_or(Link::Broken, Link::to));
+        let links = Links::from_iter(listeners.keys().map(link));
         Coverage {
-            listeners: links.clone(),
+            listeners,
             isolation_report: Some(CoveredReport { lockout, links }),
             ..Coverage::default()
         }

@@ -62,6 +62,16 @@ pub(crate) struct Coverages {
     has_new_doubt: bool,
 }
 
+/// Who brings an isolation report.
+#[derive(Clone, Copy)]
+pub(crate) enum Giver<'a> {
+    Bridge(&'a str),
+    /// See [`Coverage::said_by_hand`].
+    Person {
+        ledger_guards_plant: bool,
+    },
+}
+
 /// An isolation report that the platform stands by.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Vouched {
@@ -281,14 +291,16 @@ impl Coverages {
         now: Duration,
         proposal: Hash,
         (lockout, turbine): (Hash, &str),
-        bridge: Option<&str>,
+        giver: Giver,
     ) {
         let own = self.kept.own(turbine);
         let (present, reports) =
             (&self.kept.all[&own], |it: &Listener| self.bridges.hearing(now, it));
-        let coverage = match bridge {
-            None => present.said_by_hand(lockout, &reports),
-            Some(bridge) => {
+        let coverage = match giver {
+            Giver::Person { ledger_guards_plant } => {
+                present.said_by_hand(lockout, ledger_guards_plant, &reports)
+            }
+            Giver::Bridge(bridge) => {
                 let brought_it = |it: &&Listener| it.bridge == bridge;
                 let mut all = present.naming().filter(brought_it);
                 let Some((listener, &connection)) =

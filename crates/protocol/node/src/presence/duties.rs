@@ -67,13 +67,7 @@ pub(crate) fn rows_of(ledger: &Ledger, platform: MemberId) -> impl Iterator<Item
     rows.filter(move |it| name.is_some() && it.platform.as_ref() == name).map(|it| it.name.as_str())
 }
 
-/// Of its crew, and of anyone with a lock on or a hold. With no register, a vessel that sent a crew is its.
+/// Of its crew, and of anyone with a lock on or a hold.
 pub fn vessels_of(ledger: &Ledger, lockout: &Lockout) -> BTreeSet<MemberId> {
-    let crew_of = |person: &String| ledger.register()?.person(person).ok()?.crew.as_ref();
-    let aboard = || lockout.as_holds();
-    let people = aboard().filter_map(|it| ledger.vessel_of(crew_of(it.person()?)?));
-    let crews = aboard().filter_map(|it| ledger.vessel_of(it.crew()?));
-    let senders = aboard().filter_map(|it| it.crew().and(it.owner.member()));
-    let is_vessel = |id: &MemberId| ledger.roster().get(*id).is_some_and(|it| it.address.is_none());
-    people.chain(crews).chain(senders.filter(is_vessel)).collect()
+    ledger.worksite(lockout).vessels()
 }

@@ -98,7 +98,13 @@ impl Presence {
             return Some((objector, RETRACTING));
         }
         let Duty { platform, isolation_report, .. } = Duty::of(world.ledger, lockout)?;
-        isolation_report.map(|_| (platform, self.said(world, platform, tag)))
+        let stands_in_for_its_plant = isolation_report? == Giver::Person
+            && world.ledger.needs_its_plant(lockout)
+            && self.said(world, platform, Tag::of_plant(lockout.id)) != Said::Stands;
+        Some(match self.said(world, platform, tag) {
+            Said::Stands if stands_in_for_its_plant => (platform, Said::Doubt(Doubt::PlantSilent)),
+            said => (platform, said),
+        })
     }
 
     /// Whether the platform still stands by its isolation report is for [`Presence::silence`] to

@@ -46,7 +46,7 @@ pub use self::bridges::{ANY_TURBINE, Listened, Report, ReportTooLarge};
 pub(crate) use self::contacts::Contacts;
 pub use self::contacts::DARK_AFTER;
 pub use self::coverages::Changes;
-pub(crate) use self::coverages::Coverages;
+pub(crate) use self::coverages::{Coverages, Giver};
 use self::duties::Duties;
 pub(crate) use self::duties::rows_of;
 pub use self::duties::{platform_of, vessels_of};

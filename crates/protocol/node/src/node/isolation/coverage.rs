@@ -4,7 +4,7 @@ use tidewatch_fleet::{Hash, Now};
 use tidewatch_ledger::{Decision, Proposal, Request, Retracted};
 
 use crate::node::Node;
-use crate::presence::{Coverages, Report, ReportTooLarge, platform_of, rows_of};
+use crate::presence::{Coverages, Giver, Report, ReportTooLarge, platform_of, rows_of};
 use crate::provenance::Verdict;
 use crate::{Effect, Record};
 
@@ -104,8 +104,13 @@ impl Node {
     pub(in crate::node) fn note_own_report(&mut self, now: Now, proposal: &Proposal) {
         let Decision::Isolation { lockout, source, .. } = proposal.decision() else { return };
         if let Some(live) = self.agreement.ledger.lockouts().find(|it| it.id == *lockout) {
+            let ledger = &self.agreement.ledger;
+            let ledger_guards_plant =
+                ledger.needs_its_plant(live) || ledger.has_a_plant(&live.turbine) == Some(false);
+            let giver =
+                source.as_deref().map_or(Giver::Person { ledger_guards_plant }, Giver::Bridge);
             let lockout = (live.id, live.turbine.as_str());
-            self.presence.tell().give_report(now.uptime, proposal.id(), lockout, source.as_deref());
+            self.presence.tell().give_report(now.uptime, proposal.id(), lockout, giver);
         }
     }
 

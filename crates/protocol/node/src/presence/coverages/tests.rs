@@ -6,6 +6,7 @@ use super::*;
 
 const LOCKOUT: Hash = Hash([1; 32]);
 const NEXT: Hash = Hash([2; 32]);
+const BY_A_PERSON: Giver = Giver::Person { ledger_guards_plant: true };
 const REPORT: Hash = Hash([3; 32]);
 
 const BRIDGE_SILENT: Option<Doubt> = Some(Doubt::BridgeSilent);
@@ -51,7 +52,12 @@ impl Platform {
     fn sign(&mut self, connection: Option<u32>) {
         let now = at(self.now);
         let bridge = connection.map(|it| self.coverages.expect_report(now, "T042", it).unwrap());
-        self.coverages.give_report(now, REPORT, (LOCKOUT, "T042"), bridge.as_deref());
+        self.coverages.give_report(
+            now,
+            REPORT,
+            (LOCKOUT, "T042"),
+            bridge.as_deref().map_or(BY_A_PERSON, Giver::Bridge),
+        );
     }
 
     fn say(&mut self, connection: Option<u32>) {
@@ -295,7 +301,7 @@ fn a_report_for_one_reading_of_a_name_does_nothing_for_the_other() {
     let mut platform = Platform::new();
     platform.report("b", [line("A01-02", Some(7))]);
     platform.now += 20;
-    platform.coverages.give_report(at(platform.now), REPORT, (LOCKOUT, "A12"), None);
+    platform.coverages.give_report(at(platform.now), REPORT, (LOCKOUT, "A12"), BY_A_PERSON);
     platform.coverages.judged(REPORT, true);
     assert_eq!(["A12", "A102"].map(|it| platform.doubt_of_next(it)), [None, BRIDGE_SILENT]);
 }
@@ -341,7 +347,7 @@ fn no_report_answers_a_not_isolated_that_the_order_lacks() {
 fn a_report_answers_a_false_under_another_spelling_for_its_own_turbine_alone() {
     let mut coverages = Platform::new().coverages;
     coverages.hear_not_isolated("A01-02", Some(at(0)));
-    coverages.give_report(at(1), REPORT, (LOCKOUT, "A12"), None);
+    coverages.give_report(at(1), REPORT, (LOCKOUT, "A12"), BY_A_PERSON);
     coverages.judged(REPORT, true);
     assert_eq!(["A12", "A102"].map(|it| coverages.is_contradicted(at(2), it)), [false, true]);
 }
@@ -419,7 +425,12 @@ fn a_plants_report_that_was_signed_beside_a_pending_manual_report_does_not_undo_
             trouble(&mut platform);
             platform.now += 20;
             platform.hear(Some(7));
-            platform.coverages.give_report(at(platform.now), BY_HAND, (LOCKOUT, "T042"), None);
+            platform.coverages.give_report(
+                at(platform.now),
+                BY_HAND,
+                (LOCKOUT, "T042"),
+                BY_A_PERSON,
+            );
             platform.sign(Some(7));
             platform.coverages.judged(BY_HAND, is_granted);
             platform.coverages.judged(REPORT, true);

@@ -34,11 +34,11 @@ function judge(permit) {
   }
   const granted = `The fleet granted this ${span(Date.now() - permit.time)} ago`;
   // The grant is the lockout's last change, which may be hours before a fresh permit. So it does not date the permit.
-  const isTooOld = permit.boardBy !== null && Date.now() > permit.boardBy;
+  const isTooOld = permit.boardBy === null || Date.now() > permit.boardBy;
   const heading = isTooOld ? ["refused", "Too old to board on", `${granted}. Get a new permit at a live node.`] : ["warning", granted];
   const age = permit.boardBy === null
-    ? "The code does not say when a node last checked it."
-    : `The code says to board by ${clock(permit.boardBy, 0)}. Nobody signed that time, so it does not prove that the permit is fresh.`;
+    ? "No node has signed when it last checked this, or whether a plant was heard. The code is old or altered."
+    : `The code says to board by ${clock(permit.boardBy, 0)}. One node signed that time.`;
   const rest = permit.hasOtherText ? ["The text around the code was NOT checked. Go only by what is shown here."] : [];
   tell(...heading, CHECKED, age, ...rest, ...permitTerms(permit), element("span.notice", NOTICE));
 }

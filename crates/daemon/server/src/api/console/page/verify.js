@@ -8,10 +8,10 @@ import { base32nopad, blake3, bls12_381, concatBytes, equalBytes, hexToBytes } f
 import { clock } from "./words.js";
 
 const SIGNING_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
-/** Its place among the purposes that a signature can have. */
-const ATTESTATION = 4;
-/** The signed part, and then the time to board by in milliseconds, which nobody signs and 0.3.0 did not write. */
-const CODE = /TIDEWATCH-PERMIT:(\w+)(?::(\d{13}))?/g;
+/** Their places among the purposes that a signature can have. */
+const [ATTESTATION, PERMIT_CHECK] = [4, 12];
+/** What the fleet signed, the stamp of the node that checked it, and the time to board by in milliseconds. Older codes lack those. */
+const CODE = /TIDEWATCH-PERMIT:(\w+)(?::([A-Z2-7]{82}))?(?::(\d{13}))?/g;
 const MEMBERS_MAX = 4096;
 const CLOCK_ERROR_MAX_MS = 60_000;
 
@@ -38,9 +38,23 @@ export function verifyPermit(text, rosters) {
     throw new UnknownRoster("It rests on keys or weights that have been replaced since, so it could be forged. Get a new one at a live node.");
   }
   const hasOtherText = text.replace(CODE, "").trim() !== "";
-  const [{ 2: boardBy }] = text.matchAll(CODE);
-  const unsigned = { boardBy: boardBy ? Number(boardBy) : null, hasOtherText };
-  return { turbine: leaf.turbine, ...leaf.boarding, time: leaf.time, position: leaf.position, ...unsigned };
+  const [{ 2: stamp, 3: boardBy }] = text.matchAll(CODE);
+  const check = stampedCheck(stamp, boardBy, { leaf, checkpoint, roster }) ?? { boardBy: null };
+  return { turbine: leaf.turbine, ...leaf.boarding, time: leaf.time, position: leaf.position, hasOtherText, ...check };
+}
+
+/** What the node that gave the permit has signed of its check, as `Permit::is_stamped` in the ledger has it. */
+function stampedCheck(stamp, boardBy, { leaf, checkpoint, roster }) {
+  try {
+    const bytes = base32nopad.decode(stamp);
+    const [member, isUnheard] = [bytes[0] * 256 + bytes[1], bytes[2] === 1];
+    const text = new TextEncoder().encode(`${leaf.position}:${isUnheard}:${boardBy}`);
+    const content = hash("permit check", Uint8Array.of(text.length), text);
+    const holds = isSigned([PERMIT_CHECK, checkpoint.height, content], [member], bytes.subarray(3), roster);
+    return holds ? { boardBy: Number(boardBy), plant_heard: !isUnheard } : null;
+  } catch {
+    return null;
+  }
 }
 
 /** The part of the verdict that turns on the time. */
@@ -62,13 +76,16 @@ function isOverAThird(ids, members) {
   return 3 * weightOf([...new Set(ids)].map((id) => members[id])) > weightOf(members);
 }
 
-function isCertified(checkpoint, attesters, signature, { fleet, members }) {
-  if (attesters.some((id) => id >= members.length) || !isOverAThird(attesters, members)) return false;
-  const content = hash("checkpoint", checkpoint.bytes);
-  const message = hash("sum", hexToBytes(fleet), Uint8Array.of(ATTESTATION), checkpoint.height.bytes, content);
+function isCertified(checkpoint, attesters, signature, roster) {
+  if (attesters.some((id) => id >= roster.members.length) || !isOverAThird(attesters, roster.members)) return false;
+  return isSigned([ATTESTATION, checkpoint.height, hash("checkpoint", checkpoint.bytes)], attesters, signature, roster);
+}
+
+function isSigned([purpose, height, content], signers, signature, { fleet, members }) {
+  const message = hash("sum", hexToBytes(fleet), Uint8Array.of(purpose), height.bytes, content);
   const bls = bls12_381.shortSignatures;
   try {
-    const key = bls.aggregatePublicKeys(attesters.map((id) => hexToBytes(members[id].key)));
+    const key = bls.aggregatePublicKeys(signers.map((id) => hexToBytes(members[id].key)));
     return bls.verify(signature, bls.hash(message, SIGNING_SUITE), key);
   } catch {
     // Most strings of bytes are no point of the curve.

@@ -6,6 +6,8 @@
 //! What is final at a survivor goes into the draft, where it keeps its order. Only one that comes too
 //! late for that has anything left out. It *restores* the grants among that which are still live.
 
+mod lacking;
+
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -19,6 +21,7 @@ use tidewatch_ledger::{
     Void, is_same_name,
 };
 
+use self::lacking::Lacking;
 use super::Node;
 use crate::agreement::Certified;
 use crate::archive::{Archive, Missing};
@@ -298,8 +301,9 @@ impl Node {
             let protects = it.decision().is_guard() || it.decision().is_brought();
             protects && !last.is_spent(it) && seen.insert(it.id())
         });
-        let stops =
-            last.stops().filter(|it| base.stops().all(|kept| kept.id != it.id)).cloned().collect();
+        let is_kept =
+            |it: &Stop| base.stops().any(|kept| (kept.id, &kept.turbines) == (it.id, &it.turbines));
+        let stops = last.stops().filter(|it| !is_kept(it)).cloned().collect();
         (LeftOut { entries, gaps, lockouts, stops, unkeyed, doubts, pending, guards }, last)
     }
 
@@ -414,10 +418,14 @@ impl Node {
         let doubts = doubts.map(|it| Request::by("tidewatch", Decision::Doubt(it.into())));
         let restores = restores
             .into_iter()
-            .chain(unheard.iter().filter_map(|it| hold_for(it, &last, &founded)));
+            .chain(unheard.iter().flat_map(|it| holds_for(it, &last, &founded)));
         let whole = entries.partition_point(|it| gaps.iter().any(|gap| it.position < *gap.end()));
         let bars = lost_bars(base, &last, &entries[whole..], &unheard);
-        let requests = restores.map(asking).chain(bars).chain(voids).chain(doubts);
+        let is_carried = |id| proposal(id).filter(|_| !dropped.contains(&id));
+        let lacking = Lacking { base, last: &last, founded: &founded };
+        let safeguards = lacking.requests(is_carried, &unheard);
+        let requests =
+            restores.map(asking).chain(safeguards).chain(bars).chain(voids).chain(doubts);
         for (sequence, request) in (0..).zip(requests.chain(self.heard_of(&last))) {
             let origin = Origin { author: self.me, start, sequence };
             again.push(Proposal::sign(&crypto, &self.key, origin, base.agreed_time(), request));
@@ -508,22 +516,25 @@ fn would_grant(ledger: &Ledger, pending: &Proposal) -> bool {
 }
 
 /// For a pending lockout or lock whose node's key the new fleet lacks, so that it can't be forwarded.
-fn hold_for(pending: &Proposal, last: &Ledger, founded: &Ledger) -> Option<Restore> {
+fn holds_for(pending: &Proposal, last: &Ledger, founded: &Ledger) -> Vec<Restore> {
     let request = pending.request();
-    let of = match request.decision {
-        Decision::Lockout { .. } => Held::Lockout,
-        Decision::LockOn { .. } => Held::Lock,
-        _ => return None,
+    let named = || Vec::from_iter(last.scope(request).turbine);
+    let (of, turbines) = match &request.decision {
+        Decision::Lockout { .. } => (Held::Lockout, named()),
+        Decision::LockoutGroup { turbines, .. } => (Held::Lockout, turbines.clone()),
+        Decision::LockOn { .. } => (Held::Lock, named()),
+        _ => return Vec::new(),
     };
     let owner = match request.signatures().first() {
         Some((name, _)) => Owner::Person(name.clone()),
         None => Owner::Token(pending.author(), Some(request.operator.clone())),
     };
-    let grant = Hold { id: pending.id(), of, owner, due: None };
-    Some(restore_of(&last.scope(request).turbine?, None, grant, founded))
+    let hold = |id| Hold { id, of: of.clone(), owner: owner.clone(), due: None };
+    let parts = turbines.iter().zip(pending.grants());
+    parts.map(|(turbine, id)| restore_of(turbine, None, hold(id), founded)).collect()
 }
 
-/// As `hold_for`, for a pending revocation.
+/// As `holds_for`, for a pending revocation.
 fn doubt_for(pending: &Proposal, base: &Ledger) -> Option<Doubt> {
     let Decision::Revoke { person } = pending.decision() else { return None };
     let row = base.register()?.person(person).ok()?;
