@@ -85,7 +85,7 @@ impl Replica {
     pub fn believed(&self, now: Duration, heard: Heard) -> Heard {
         // Until then, another's list may be as old as this node's last run.
         let has_caught_up = self.progress().has_caught_up;
-        let known = heard.members.difference(&self.incomplete()).difference(&self.lagging(now));
+        let known = heard.members.difference(&self.incomplete());
         let is_proved = |it| has_caught_up && self.holds_current_list(now, it);
         let members = known.iter().filter(|&it| it == self.me() || is_proved(it)).collect();
         Heard { members, fast_clocks: self.fast_clocks(now), ..heard }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_api_types::EXPORT_COLUMNS;
 use tidewatch_api_types::record::name;
 use tidewatch_fleet::{MemberId, Timestamp, codec};
+use tidewatch_observed::Need;
 use tidewatch_observed::history::Query as Question;
 use tidewatch_observed::state::dictionary::SHARED;
 use tokio::time::sleep;
@@ -25,8 +26,6 @@ use super::{Api, Gap, History, Problem, Time, observed};
 
 /// As they are packed: some 20,000 readings. Each page folds its segment again from the start, so they are large.
 const PAGE_BYTES: usize = 512 << 10;
-/// For another member's reckoning of the fleet's time to trail this node's, and for its batch to come.
-const SETTLING_SLACK: Duration = Duration::from_secs(2);
 /// A span that ends now settles within this at a live node, unless decisions are very slow.
 const SETTLING_WAIT_MAX: Duration = Duration::from_secs(15);
 /// A span that ends this little after this node's time is taken to be over by its client's clock.
@@ -101,7 +100,7 @@ pub async fn export(
     let mut progress: Progress = resume(asked.after.as_deref())?;
     let resumed = asked.after.as_ref().map(|_| progress.selection);
     let selection = history::selection(&api, &all, resumed).await?;
-    let incomplete = observed::incomplete(&api, &roster, &asked.prefix);
+    let incomplete = observed::given_up(&api, &roster, &asked.prefix).await?;
     let mut page = History { incomplete, ..History::default() };
     if asked.after.is_none() {
         let unsettled = await_settling(&api, staleness, &authors, to).await?.into_iter();
@@ -111,6 +110,17 @@ pub async fn export(
             to: to.into(),
             open: false,
         }));
+    }
+    let now = history::asked_now(&api).await?;
+    let since = {
+        let mut latest = api.history.export_asked.lock().expect("no holder panics");
+        latest.take_if(|it| asked.after.is_none() && it.uptime < now.uptime);
+        *latest.get_or_insert(now)
+    };
+    if asked.after.is_none() && authors.len() > 1 {
+        // So that their heads come together, and not each after a round trip of its own.
+        api.lacking(Staleness { stale: true }, &asked.prefix, Need::History { to, asked: since })
+            .await?;
     }
     let began = Instant::now();
     while let Some(&author) = authors.iter().find(|it| it.0 >= progress.author) {
@@ -122,7 +132,7 @@ pub async fn export(
         let query = Question { author: Some(author), ..all.clone() };
         if !read_on(
             &api,
-            staleness,
+            (staleness, since),
             (&query, &roster),
             &mut progress.position,
             (&mut page, PAGE_BYTES),
@@ -157,9 +167,8 @@ async fn await_settling(
 ) -> Result<Vec<(MemberId, Timestamp)>, Problem> {
     let deadline = Instant::now() + SETTLING_WAIT_MAX;
     loop {
-        let times = api.node.with(|it, now, _| (it.true_time_reached(now), it.fleet_time(now)));
-        let (reached, now) = times.await?;
-        let settled = reached.before(SETTLING_SLACK);
+        let settled = history::asked_now(api).await?.settled;
+        let now = api.node.with(|it, now, _| it.fleet_time(now)).await?;
         if to < settled || to > now.after(CLIENT_LEAD_MAX) {
             return Ok(Vec::new());
         }

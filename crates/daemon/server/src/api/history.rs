@@ -16,7 +16,7 @@ use tidewatch_observed::history::{
     self, Bookmark, Eras, Item, PAGE_BYTES_MAX, Page, Plan, QUESTIONS_MAX,
 };
 use tidewatch_observed::state::dictionary::{is_well_formed, may_write};
-use tidewatch_observed::{Enquiry, Update};
+use tidewatch_observed::{Asked, Enquiry, Update};
 use tidewatch_storage::disk::{Retention, Room, Segments};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{Mutex, Notify, Semaphore, watch};
@@ -46,8 +46,8 @@ const COPIES_MAX: Duration = Duration::from_secs(5);
 /// Between answers to other nodes, so that their questions can't keep a core busy. It goes by processor time: a node
 /// that is starved would otherwise rest for longer than the next question lasts.
 const REST_SHARE: u32 = 4;
-/// For what an author saved while it was away, once it is in reach again.
-const RETURN_WAIT: Duration = Duration::from_secs(3);
+/// For another member's reckoning of the fleet's time to trail this node's.
+const SETTLING_SLACK: Duration = Duration::from_secs(2);
 
 /// Names this start. Between two, the disk may have been lost or put back.
 static START: LazyLock<u64> = LazyLock::new(rand::random);
@@ -56,6 +56,8 @@ static START: LazyLock<u64> = LazyLock::new(rand::random);
 #[derive(Default)]
 pub struct Shared {
     asking: Asking,
+    /// When the latest export began. The pages of an earlier export can go by that too, since it only asks for more.
+    pub(super) export_asked: std::sync::Mutex<Option<Asked>>,
     /// A segment may have closed.
     to_index: Notify,
     /// Readers wait here, so that expiry waits for one of them at most.
@@ -263,12 +265,12 @@ pub async fn history(
     let (earlier, mut position) = resume(span.after.as_deref())?;
     let selection = selection(&api, &query, span.after.and(Some(earlier))).await?;
     let mut answer = History {
-        incomplete: observed::incomplete(&api, &roster, &span.key),
+        incomplete: observed::given_up(&api, &roster, &span.key).await?,
         ..History::default()
     };
     let has_more = read_on(
         &api,
-        staleness,
+        (staleness, asked_now(&api).await?),
         (&query, &roster),
         &mut position,
         (&mut answer, STEPS_MAX * PAGE_BYTES_MAX),
@@ -303,7 +305,7 @@ pub(super) fn resume<T: Default + Serialize + DeserializeOwned>(
 /// Adds the next of a `query`'s updates to an `answer`, and says whether there may be more.
 pub(super) async fn read_on(
     api: &Api,
-    staleness: Staleness,
+    (staleness, asked): (Staleness, Asked),
     (query, roster): (&history::Query, &Roster),
     position: &mut Position,
     (answer, bytes_max): (&mut History, usize),
@@ -313,7 +315,7 @@ pub(super) async fn read_on(
         if position.here.as_ref().is_some_and(|it| !it.is_whole()) {
             return Err(Problem::invalid("this node has restarted: begin again without `after`"));
         }
-        let (absent, absences) = await_disk(api, staleness, query).await?;
+        let (absent, absences) = await_disk(api, (staleness, asked), query).await?;
         answer.absent.extend(observed::names(roster, &absent));
         absences.into_iter().for_each(|gap| add_item(answer, gap, &query.key, roster));
     }
@@ -384,25 +386,30 @@ fn add_item(answer: &mut History, item: Item, key: &str, roster: &Roster) {
     }
 }
 
-/// Returns once the disk has all that `query` may want, but for authors that are away. Gives those, and their gaps.
+pub(super) async fn asked_now(api: &Api) -> Result<Asked, Problem> {
+    let asked = api.node.with(|it, now, _| Asked {
+        uptime: now.uptime,
+        settled: it.true_time_reached(now).before(SETTLING_SLACK),
+    });
+    Ok(asked.await?)
+}
+
+/// Returns once the disk has all that `query` may want, but for authors that have not proved that. Gives those, and their gaps.
 pub(super) async fn await_disk(
     api: &Api,
-    staleness: Staleness,
+    (staleness, asked): (Staleness, Asked),
     wanted: &history::Query,
 ) -> Result<(MemberSet, Vec<Item>), Problem> {
     let began = Instant::now();
     loop {
         let departures = api.node.archive(|it| it.departures()).await?;
-        let (in_reach, query) = (
-            api.node.with(|it, now, _| it.in_reach(now).union(&it.far(now))).await?,
-            wanted.clone(),
-        );
+        let query = wanted.clone();
         let look = api.node.telemetry().with(move |replica, now, _| {
-            replica.attend(now.uptime, &query);
-            replica.coverage(&query, &in_reach, &departures)
+            replica.coverage(now.uptime, (&query, asked), &departures)
         });
         let coverage = look.await?;
-        if !coverage.is_returning || staleness.stale || began.elapsed() >= RETURN_WAIT {
+        // A stale read waits too, as it does for the authors that fill its gaps. It would otherwise always end in one.
+        if began.elapsed() >= coverage.wait {
             let unflushed = await_flush(api, staleness, wanted).await?;
             let read = move || (coverage.gaps(), coverage.sequels(), coverage.absent);
             let (mut gaps, sequels, absent) = observed::aside(read).await?;

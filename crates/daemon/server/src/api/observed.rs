@@ -3,6 +3,7 @@
 //! This thread also answers crews, so parsing is done on the replica's, and reading and printing on
 //! threads of their own.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -13,12 +14,13 @@ use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use futures_util::{Stream, StreamExt, stream};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tidewatch_api_types::record::name;
 use tidewatch_fleet::{IncarnationId, MemberSet, Roster};
 use tidewatch_observed::sessions::Heard;
-use tidewatch_observed::{Cursor, IdempotencyKey, Lagged, Ticket, View};
+use tidewatch_observed::state::dictionary::SHARED;
+use tidewatch_observed::{Completeness, Cursor, IdempotencyKey, Lagged, Need, Ticket, View};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
@@ -41,6 +43,7 @@ const HEARD_EVERY: Duration = Duration::from_secs(1);
 const READER_NICENESS: i32 = 10;
 /// How long a read waits for a live node to catch up. An empty disk should need no longer.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(300);
+const PROOF_LOOK_EVERY: Duration = Duration::from_millis(25);
 /// Changes reach a node in beats, so looking more often would find nothing.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -135,13 +138,22 @@ pub async fn read(
 ) -> Result<Response, Problem> {
     let after = last_key(after.as_deref().unwrap_or_default())?;
     await_freshness(&api, staleness, key.as_ref().unwrap_or(&prefix)).await?;
-    let heard = api.sources_proved(staleness, key.as_ref().unwrap_or(&prefix)).await?;
-    let keys = key.as_ref().unwrap_or(&prefix).clone();
-    let mut view = api.node.telemetry().with(move |it, now, _| it.read(now.uptime, &keys)).await?;
     let keys = key.as_ref().unwrap_or(&prefix);
+    let (heard, _) = tokio::try_join!(
+        api.sources_proved(staleness, keys),
+        api.lacking(staleness, keys, Need::Values)
+    )?;
+    let selected = keys.clone();
+    let look = api.node.telemetry().with(move |it, now, _| {
+        (
+            it.completeness(now.uptime, &selected, Need::Values).lacking,
+            it.read(now.uptime, &selected),
+        )
+    });
+    let (lacking, mut view) = look.await?;
     keep(&api, staleness, keys).await?;
     view.overdue = api.node.telemetry().with(|it, now, _| it.overdue(now.uptime)).await?;
-    let mut incomplete = incomplete(&api, &view.roster, keys);
+    let mut incomplete = names(&view.roster, &lacking);
     // A member that has left may have saved keys that reached nobody.
     let owner = keys.split_once('/').and_then(|it| view.roster.by_name(it.0));
     let left =
@@ -153,14 +165,40 @@ pub async fn read(
     aside(move || Json(page()).into_response()).await
 }
 
-/// Those that this node has given up on, and that may have written or may hold `keys` that begin so.
-pub(super) fn incomplete(api: &Api, roster: &Roster, keys: &str) -> Vec<String> {
-    let glance = api.node.telemetry().glance();
-    let mut members = names(roster, &glance.incomplete.difference(&glance.unheard));
-    let owner = keys.split_once('/').map(|it| it.0);
-    members.retain(|it| owner.is_none_or(|owner| owner == it || owner == "fleet"));
-    members.extend(names(roster, &glance.unheard));
-    members
+impl Api {
+    /// The members whose updates a read of the `keys` that begin so may lack, once their proofs have had a few seconds to
+    /// come. Call it before the read. A stale read waits for nothing.
+    pub(super) async fn lacking(
+        &self,
+        staleness: Staleness,
+        keys: &str,
+        need: Need,
+    ) -> Result<MemberSet, Problem> {
+        let began = Instant::now();
+        loop {
+            let keys = keys.to_owned();
+            let look = self
+                .node
+                .telemetry()
+                .with(move |it, now, _| it.completeness(now.uptime, &keys, need));
+            let Completeness { lacking, wait } = look.await?;
+            if staleness.stale || began.elapsed() >= wait {
+                return Ok(lacking);
+            }
+            sleep(PROOF_LOOK_EVERY).await;
+        }
+    }
+}
+
+/// What history lists as `incomplete`, beside its gaps.
+pub(super) async fn given_up(
+    api: &Api,
+    roster: &Roster,
+    keys: &str,
+) -> Result<Vec<String>, Problem> {
+    let keys = keys.to_owned();
+    let members = api.node.telemetry().with(move |it, _, _| it.given_up(&keys)).await?;
+    Ok(names(roster, &members.iter().filter(|&it| roster.get(it).is_some()).collect()))
 }
 
 /// Status must answer even while the voting thread does not, and then names no vouchers.
@@ -285,6 +323,7 @@ pub struct Following {
 ///
 /// Each unnamed event holds one key's current value, so quick changes to a key may come as one.
 /// A value is sent again when its bridge is no longer heard, or is heard again.
+/// An event of a `fleet/` key has `incomplete` while a page would, and is sent again once it would not.
 /// An event named `deleted` holds the `key` of a value that is gone.
 /// An event named `begun` comes first, to give an `id` to resume from. One named `lagged` says that
 /// changes were missed, by a slow client or across the node's restart: read the values afresh.
@@ -317,6 +356,7 @@ pub async fn stream(
         cursor: resumed.map(|it| it.0),
         digest: resumed.map(|it| it.1),
         sources: None,
+        marked: BTreeSet::new(),
         heard,
     };
     let first = changes(&api, staleness, &prefix, &mut told).await?;
@@ -343,6 +383,8 @@ struct Told {
     cursor: Option<Cursor>,
     digest: Option<u32>,
     sources: Option<Sources>,
+    /// The keys whose last events had `incomplete`.
+    marked: BTreeSet<String>,
     /// With when the voting thread was asked.
     heard: Option<(Heard, Instant)>,
 }
@@ -359,18 +401,22 @@ async fn changes(
         Some(known) => known,
         None => (api.sources_heard(prefix).await?.0, Instant::now()),
     });
+    let has_shared_keys = prefix.starts_with(SHARED) || SHARED.starts_with(prefix);
     let changed = api.node.telemetry().with(move |replica, now, _| {
         let changed = replica.changes(now, cursor, &keys, PAGE_VALUES_MAX);
         let is_idle = !is_due && changed.as_ref().is_ok_and(|(keys, _)| keys.is_empty());
-        (changed, (!is_idle).then(|| replica.view()))
+        let lacking = (!is_idle && has_shared_keys)
+            .then(|| replica.completeness(now.uptime, SHARED, Need::Values).lacking);
+        (changed, (!is_idle).then(|| (lacking.unwrap_or_default(), replica.view())))
     });
     let (changed, view) = changed.await?;
-    let Some(view) = view else {
+    let Some((lacking, view)) = view else {
         told.cursor = changed.ok().map(|(_, next)| next);
         return Ok(Vec::new());
     };
     let (heard, keys, prefix, before, digest) =
         (heard.clone(), prefix, prefix.to_owned(), told.sources.take(), told.digest);
+    let mut marked = std::mem::take(&mut told.marked);
     let read = move || {
         let sources = Sources::of(&view, &heard, &prefix);
         let turned = match before {
@@ -382,26 +428,36 @@ async fn changes(
             (Err(Lagged { resume }), ..) => notice("lagged", resume),
             (Ok((_, next)), None, _) => notice("begun", next),
             (Ok((_, next)), _, None) => notice("lagged", next),
-            (Ok((keys, next)), Some(last), Some(turned)) => {
-                values(&view, &sources, last, turned, keys, next)
+            (Ok((keys, next)), Some(last), Some(mut turned)) => {
+                let incomplete = names(&view.roster, &lacking);
+                if incomplete.is_empty() {
+                    turned.extend(std::mem::take(&mut marked));
+                } else {
+                    let sent = turned.iter().chain(keys.iter().map(|it| &it.1));
+                    let room = (PAGE_VALUES_MAX + 1).saturating_sub(marked.len());
+                    let new = sent.filter(|it| it.starts_with(SHARED) && !marked.contains(*it));
+                    let new = Vec::from_iter(new.take(room).cloned());
+                    marked.extend(new);
+                }
+                values((&view, &incomplete), &sources, last, turned, keys, next)
                     .unwrap_or_else(|| notice("lagged", next))
             }
         };
-        (told, sources)
+        (told, sources, marked)
     };
-    let ((events, next), sources) = aside(read).await?;
+    let ((events, next), sources, marked) = aside(read).await?;
     if !events.is_empty() {
         keep(api, staleness, keys).await?;
     }
     (told.cursor, told.digest) = (Some(next), Some(sources.digest()));
-    told.sources = Some(sources);
+    (told.sources, told.marked) = (Some(sources), marked);
     Ok(events)
 }
 
 /// The events for keys that have `turned` and then for those `written`, and the cursor after them. `None` if
 /// the former are more than a page.
 fn values(
-    view: &View,
+    (view, incomplete): (&View, &[String]),
     sources: &Sources,
     (cursor, digest): (Cursor, u32),
     turned: Vec<String>,
@@ -418,12 +474,25 @@ fn values(
     let events = page.into_iter().zip(1..).filter_map(|((at, reading, key), count)| {
         // A client that resumes before it has had all that turned is told that it has lagged.
         let event = event(at, if count < turned_count { digest } else { sources.digest() });
+        let incomplete = if key.starts_with(SHARED) { incomplete } else { &[] };
         match reading {
-            Some(reading) => event.json_data(reading).ok(),
-            None => event.event("deleted").json_data(json!({"key": key})).ok(),
+            Some(said) => event.json_data(Marked { said, incomplete }).ok(),
+            None => event
+                .event("deleted")
+                .json_data(Marked { said: json!({"key": key}), incomplete })
+                .ok(),
         }
     });
     Some((events.collect(), next))
+}
+
+/// A shared key is made of every member's updates, so a member that is lacking may have changed or removed any part.
+#[derive(Serialize)]
+struct Marked<'a, T> {
+    #[serde(flatten)]
+    said: T,
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    incomplete: &'a [String],
 }
 
 fn event(at: Cursor, digest: u32) -> Event {

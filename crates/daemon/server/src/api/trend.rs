@@ -76,7 +76,8 @@ pub async fn trend(
     let written = (from, Timestamp(from.0 + width_ms * count - 1).after(late));
     let (query, roster) =
         history::query(&api, staleness, &asked.key, asked.author.as_deref(), written).await?;
-    let (absent, absences) = history::await_disk(&api, staleness, &query).await?;
+    let began = history::asked_now(&api).await?;
+    let (absent, absences) = history::await_disk(&api, (staleness, began), &query).await?;
 
     let mut found = trend::Trend::new(from, width_ms, count as usize).with_lateness(late);
     absences.into_iter().for_each(|gap| found.take(gap));
@@ -116,8 +117,10 @@ pub async fn trend(
     }
 
     let units = found.units().map(String::from).collect();
-    let (incomplete, buckets) =
-        (observed::incomplete(api, &roster, &asked.key), found.buckets().map(bucket).collect());
+    let (incomplete, buckets) = (
+        observed::given_up(api, &roster, &asked.key).await?,
+        found.buckets().map(bucket).collect(),
+    );
     let absent = observed::names(&roster, &absent);
     let warnings = export::warnings(&absent, &incomplete, &[]);
     let trend = Trend { key: asked.key, units, bucket_s, absent, incomplete, buckets };

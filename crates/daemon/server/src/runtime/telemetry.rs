@@ -59,10 +59,6 @@ pub struct Glance {
     pub view: Option<Arc<View>>,
     pub ticket: Option<Ticket>,
     pub disk_failure: Option<String>,
-    /// The authors of whom a neighbour claimed something that was given up on, or of whom something was dropped.
-    pub incomplete: MemberSet,
-    /// The neighbours that were given up on before they had claimed anything.
-    pub unheard: MemberSet,
     /// Those under whose retired keys something has come in long after the retirement.
     pub late_arrivals: MemberSet,
     takes_keyed_writes: bool,
@@ -419,8 +415,6 @@ impl Worker {
             *glance = Glance {
                 progress,
                 ticket: Some(replica.ticket()),
-                incomplete: replica.incomplete().union(&replica.dropped()),
-                unheard: replica.unheard(),
                 late_arrivals: replica.late_arrivals(now.uptime),
                 takes_keyed_writes: !replica.awaits_receipts(now.uptime),
                 holds_writes: replica.awaits_its_original(now.uptime),

@@ -19,7 +19,8 @@
 //! | The node begins to take live an author that it took on a period. | The author's values are `delayed`. |
 //! | A client reads an author that has a bridge. | The bridge's values are stale. |
 //! | A client reads an author that has just come into reach. | The read waits briefly, to learn of a fast clock. |
-//! | A neighbour hints that this node is behind. | See [`lag`](super::lag). |
+//! | A read needs a later proof than the node has. | See [`completeness`](super::completeness). |
+//! | Something is owed, and no neighbour's claim stands for it. | See [`lag`](super::lag). |
 //!
 //! When a whole fleet starts, every node needs every idle author's head. So a node that lacks many asks for a few at a time,
 //! and for the rest only once a client reads them.
@@ -46,7 +47,7 @@ use crate::state::vector::{KeyId, Place};
 use crate::update::Composer;
 
 /// A node ends a silent bridge's sessions within 15 s. With this, a dead bridge's values are stale within the minute.
-const PROOF_LASTS: Duration = Duration::from_secs(40);
+pub(super) const PROOF_LASTS: Duration = Duration::from_secs(40);
 /// This leaves time for a few tries before the last proof runs out.
 const RENEW_AFTER: Duration = Duration::from_secs(20);
 /// An author that can't give a head searches its disk for each answer, so it is asked again only after this long.
@@ -55,6 +56,8 @@ const RENEW_HEADLESS_AFTER: Duration = Duration::from_secs(600);
 const SKEW_MAX: Duration = Duration::from_secs(2);
 /// A client that has read an author is likely to read it again, so proofs are renewed for this long.
 const READ_LASTS: Duration = Duration::from_secs(120);
+/// A proof that a read needs is asked for during so long, in case the client asks again.
+const WANT_LASTS: Duration = Duration::from_secs(30);
 /// Two satellite hops each way. A read waits no longer for a head, and then shows the doubt.
 pub const PROOF_WAIT: Duration = Duration::from_secs(3);
 /// An unanswered question is repeated after this many round trips, and then ever more rarely.
@@ -78,7 +81,7 @@ const RECOVERING: &str = "#recovering";
 /// What an author says of itself.
 #[derive(Debug, Serialize, Deserialize)]
 struct Head {
-    /// The end of each branch that its present key has saved.
+    /// The end of each branch that its present key has saved, and of the batches that it has dated and is flushing.
     places: Vec<Place>,
     /// If it has only one branch, the last batch that changed an urgent key.
     urgent_sequence: Option<u64>,
@@ -87,6 +90,17 @@ struct Head {
     is_recovering: bool,
     /// Batches of its own, and the time now by the clock that dated them.
     clock: (Vec<Place>, Timestamp),
+}
+
+/// What this node is proved to hold of an author, as of some moment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Proof {
+    /// The urgent keys, and all other keys too unless the author is taken on a period.
+    Urgent,
+    /// All that the author had saved.
+    Whole,
+    /// Also all that it had dated and would save later. It was not recovering, and its disk was not stuck.
+    Settled,
 }
 
 /// All times are uptimes of this node.
@@ -98,6 +112,13 @@ struct Author {
     urgent_at: Option<Duration>,
     /// The same two, by proofs that the author gave when it was not recovering.
     sound: (Option<Duration>, Option<Duration>),
+    /// The last [`Proof::Settled`].
+    settled_at: Option<Duration>,
+    /// Reads want an urgent proof and a settled proof as of these moments, until `wanted_until`.
+    wanted: [Option<Duration>; 2],
+    wanted_until: Duration,
+    /// Its clock said no more than this when it was asked then. So no lead of that clock makes a late snapshot a proof.
+    clock: Option<(Timestamp, Duration)>,
     is_disk_stuck: bool,
     /// Since when each of its heads has said that it is recovering.
     recovering_since: Option<Duration>,
@@ -133,8 +154,8 @@ pub struct Heads {
     leisure_at: Duration,
     /// The authors that were taken on a period, each with the time from which it needs a proof.
     pub resumed: BTreeMap<MemberId, Duration>,
-    /// The authors that their feeds say they are behind on.
-    hinted: MemberSet,
+    /// The authors of which reads want a later proof.
+    wanted: MemberSet,
     /// The authors that clients have read lately.
     read: MemberSet,
     /// The authors whose heads are ahead of what is held.
@@ -142,6 +163,18 @@ pub struct Heads {
 }
 
 impl Author {
+    fn lacks_a_wanted_proof(&self) -> bool {
+        self.urgent_at < self.wanted[0] || self.settled_at < self.wanted[1]
+    }
+
+    /// The earliest uptime at which it can have given this date.
+    fn dated_at(&self, now: Now, date: Timestamp) -> Option<Duration> {
+        let by_our_clock = now.uptime.checked_sub(now.wall.since(date))?;
+        let Some((said, asked_at)) = self.clock else { return Some(by_our_clock) };
+        let by_its_clock = (asked_at + date.since(said)).checked_sub(said.since(date))?;
+        Some(by_our_clock.min(by_its_clock))
+    }
+
     fn may_be_asked(&self, now: Duration, retry: Duration) -> bool {
         let back_off = |since: Duration| ((now - since) / 2).min(RETRY_MAX).max(retry);
         let wait = match self.silent_since {
@@ -187,6 +220,45 @@ impl Heads {
     /// Since when the author's head has been ahead of what is held.
     pub fn owed_since(&self, author: MemberId) -> Option<Duration> {
         self.authors.get(&author)?.owed_since
+    }
+
+    pub fn proved_at(&self, author: MemberId, proof: Proof) -> Option<Duration> {
+        let it = self.authors.get(&author)?;
+        match proof {
+            Proof::Urgent => it.urgent_at,
+            Proof::Whole => it.whole_at,
+            Proof::Settled => it.settled_at,
+        }
+    }
+
+    /// Has the author asked for its head, until there is such a `proof` as of `since`.
+    pub fn want(&mut self, now: Duration, author: MemberId, proof: Proof, since: Duration) {
+        let it = self.of(author);
+        let wanted = &mut it.wanted[usize::from(proof == Proof::Settled)];
+        (*wanted, it.wanted_until) = (Some(since).max(*wanted), now + WANT_LASTS);
+        self.wanted.insert(author);
+    }
+
+    /// False if the author has kept a reader waiting for so long already, or its answer would prove nothing.
+    pub fn may_come(
+        &self,
+        now: Duration,
+        author: MemberId,
+        proof: Proof,
+        patience: Duration,
+    ) -> bool {
+        let Some(it) = self.authors.get(&author) else { return true };
+        let recovering_since = it.recovering_since.filter(|_| proof == Proof::Settled);
+        let waits = [it.silent_since, it.owed_since, recovering_since];
+        !(it.is_disk_stuck && proof == Proof::Settled)
+            && waits.into_iter().flatten().all(|since| now < since + patience)
+    }
+
+    /// The author has come into reach. Questions that were lost while it was away say nothing of the next one.
+    pub fn begin_afresh(&mut self, author: MemberId) {
+        if let Some(it) = self.authors.get_mut(&author).filter(|it| it.silent_since.is_some()) {
+            (it.asked_at, it.silent_since) = (None, None);
+        }
     }
 
     /// A client reads one author, or all. Says whether heads that were left for later are now on their way.
@@ -238,7 +310,24 @@ impl Replica {
 
     /// Whether this node is proved to hold the author's current list of sessions.
     pub(crate) fn holds_current_list(&self, now: Duration, author: MemberId) -> bool {
-        self.heads.authors.get(&author).is_some_and(|it| it.list_is_proved_within(now, PROOF_LASTS))
+        self.heads.authors.get(&author).is_some_and(|it| {
+            it.list_is_proved_within(now, PROOF_LASTS)
+                && (!it.is_headless || self.is_proved(now, author, Proof::Urgent, now))
+        })
+    }
+
+    /// For an author that can't give a head, the best evidence is that no neighbour has claimed more for a while.
+    pub(super) fn is_proved(
+        &self,
+        now: Duration,
+        author: MemberId,
+        proof: Proof,
+        since: Duration,
+    ) -> bool {
+        self.heads.proved_at(author, proof) >= Some(since)
+            || self.heads.authors.get(&author).is_some_and(|it| it.is_headless)
+                && !self.lag.behind.contains(author)
+                && self.in_reach_since(author).is_some_and(|it| now >= it + self.cadence.patience())
     }
 
     /// A list of sessions needs a proof that is younger than `age_max`.
@@ -259,23 +348,19 @@ impl Replica {
         if let Some((now, _)) = self.heads.clock
             && present_key == Some(snapshot.key())
             && time <= now.wall.after(SKEW_MAX)
-            && let Some(signed_at) = now.uptime.checked_sub(now.wall.since(time))
+            && let Some(signed_at) = self.heads.of(author).dated_at(now, time)
         {
-            // Only a node that has just started asks whether a proof is sound.
-            let is_asked =
-                self.heads.caught_up_at.is_none() || self.heads.unproven.contains(author);
+            // Only a node that has just started, or has a reader that wants a proof, asks whether a proof is sound.
+            let is_asked = self.heads.caught_up_at.is_none()
+                || self.heads.unproven.contains(author)
+                || self.heads.wanted.contains(author);
             let is_sound = is_asked && snapshot.contribution.entries_of(RECOVERING).is_empty();
             let it = self.heads.of(author);
             it.is_disk_stuck &= Some(signed_at) < it.answered_at;
             it.wrote_recovering_at = (is_asked && !is_sound).then_some(now.uptime);
             it.prove(signed_at, true, is_sound);
+            it.settled_at = it.settled_at.max(it.clock.and(is_sound.then_some(signed_at)));
         }
-    }
-
-    /// `feed` says that it is behind on these authors. That is believed for nothing but a question.
-    pub(super) fn take_hint(&mut self, feed: MemberId, authors: &MemberSet) {
-        let named = self.roster.iter().map(|it| it.0).filter(|&it| authors.contains(it));
-        self.heads.hinted.extend(named.filter(|&it| self.feeds.feed(it) == Some(feed)));
     }
 
     /// This node's answer to a question for its head.
@@ -284,10 +369,12 @@ impl Replica {
         let branches = self.store.snapshots(Some(self.me)).filter(|it| Some(it.key()) == key);
         let mut clock = self.own_clock(now);
         clock.0.drain(..clock.0.len().saturating_sub(STREAMS_MAX));
+        let is_disk_stuck = self.is_disk_stuck(now);
+        let saved = branches.map(|it| it.seal.place).take(STREAMS_MAX);
         let head = Head {
-            places: branches.map(|it| it.seal.place).take(STREAMS_MAX).collect(),
+            places: saved.chain(self.writer.unsaved_end().filter(|_| !is_disk_stuck)).collect(),
             urgent_sequence: self.plain_branch(self.me).map(Snapshot::urgent_sequence),
-            is_disk_stuck: self.is_disk_stuck(now),
+            is_disk_stuck,
             is_recovering: !self.readiness.has_caught_up(),
             clock,
         };
@@ -308,6 +395,7 @@ impl Replica {
         it.is_disk_stuck = head.as_ref().is_some_and(|it| it.is_disk_stuck);
         let is_recovering = head.as_ref().is_some_and(|it| it.is_recovering);
         it.recovering_since = it.recovering_since.or(Some(asked_at)).filter(|_| is_recovering);
+        it.clock = head.as_ref().map(|it| (it.clock.1, asked_at));
         if let Some(head) = &head {
             self.hear_clock(now, author, head.clock.clone());
             self.take_backlog(now.uptime, Some(author));
@@ -349,11 +437,12 @@ impl Replica {
                 let stream = store.sole_branch(author).map(|it| it.seal.place.start);
                 let has_urgent_keys = stream == head.places.first().map(|it| it.start)
                     && head.urgent_sequence.is_some_and(|it| it <= store.urgent_reach(author));
-                let is_sound = !head.is_recovering;
+                let (is_sound, is_flushing) = (!head.is_recovering, !head.is_disk_stuck);
                 if is_whole || has_urgent_keys {
                     it.prove(asked_at, is_whole, is_sound);
                 }
                 if is_whole && is_sound {
+                    it.settled_at = it.settled_at.max(is_flushing.then_some(asked_at));
                     self.lag.refute(now, author, asked_at, store);
                 }
                 let is_met = is_whole || has_urgent_keys && self.tiers.periodic.contains(author);
@@ -429,16 +518,24 @@ impl Replica {
         self.heads.unproven = unproven;
     }
 
+    /// How many questions the link has room for at a time.
+    pub(super) fn heads_allowed(&self) -> usize {
+        (self.cadence.bytes_in(QUESTION_LASTS) / HEADS_ONE_IN / HEAD_BYTES).max(1)
+    }
+
     /// Those that were asked longest ago go first, so silent authors can't use up the allowance.
     fn ask_for_heads(&mut self, now: Duration, routes: &Routes, unproven: MemberSet) {
-        let Heads { authors, read, hinted, resumed, owed, .. } = &mut self.heads;
+        let Heads { authors, read, wanted: for_reads, resumed, owed, .. } = &mut self.heads;
         *read = read.iter().filter(|it| now < authors[it].read_until).collect();
-        let is_news = |author: &_| {
-            let whole_at = authors.get(author).and_then(|it| it.whole_at);
-            whole_at.is_none_or(|it| now >= it + RENEW_AFTER)
-        };
+        *for_reads = for_reads.iter().filter(|it| now < authors[it].wanted_until).collect();
         let mut wanted = unproven.union(owed);
-        wanted.extend(std::mem::take(hinted).iter().filter(is_news));
+        wanted.extend(for_reads.iter().filter(|it| authors[it].lacks_a_wanted_proof()));
+        let is_unanswered = |&(author, since): &(MemberId, Duration)| {
+            authors
+                .get(&author)
+                .is_none_or(|it| it.answered_at < Some(since) || it.recovering_since.is_some())
+        };
+        wanted.extend(self.lag.unclaimed(now).filter(is_unanswered).map(|it| it.0));
         let is_unproved = |&(author, &since): &(&MemberId, &Duration)| {
             authors.get(author).is_none_or(|it| it.whole_at < Some(since))
         };
@@ -462,8 +559,7 @@ impl Replica {
             return;
         }
         due.sort_unstable();
-        let allowed = self.cadence.bytes_in(QUESTION_LASTS) / HEADS_ONE_IN / HEAD_BYTES;
-        let allowed = allowed.max(1).min(HEADS_MAX * routes.ready.len());
+        let allowed = self.heads_allowed().min(HEADS_MAX * routes.ready.len());
         let room = allowed.saturating_sub(self.enquiries.heads_of(self.me));
         for (_, author) in due.into_iter().take(room) {
             let it = self.heads.of(author);

@@ -132,7 +132,7 @@ impl Replica {
                     self.recall.take_request(peer, missed, offset)
                 }
                 Some(Message::Lent(part)) => self.recall.take_part(now.uptime, peer, part),
-                Some(Message::Fetching(authors)) => self.take_hint(peer, &authors),
+                Some(Message::Fetching(authors)) => self.take_hint(now.uptime, peer, &authors),
                 Some(Message::Skipped(seals)) => {
                     self.take_skipped(now.uptime, peer, seals);
                 }

@@ -102,7 +102,7 @@ impl Tiers {
 }
 
 /// Whether a member's own keys can begin so.
-fn can_write(name: &str, prefix: &str) -> bool {
+pub(super) fn can_write(name: &str, prefix: &str) -> bool {
     name.starts_with(prefix) || prefix.strip_prefix(name).is_some_and(|it| it.starts_with('/'))
 }
 
@@ -125,7 +125,7 @@ impl Replica {
     }
 
     /// History ends at the last snapshot held, so the authors that `query` wants are brought up to date, and flushed.
-    pub fn attend(&mut self, now: Duration, query: &Query) {
+    pub(super) fn attend(&mut self, now: Duration, query: &Query) {
         self.note_reader(now, query.author);
         self.store.hurry(|_| true);
         for author in self.store.delayed.0.iter().filter(|&it| query.wants(it)) {

@@ -9,18 +9,18 @@
 //!
 //! A node with `interests` takes the rest on a period, and their urgent keys as `urgent_deltas`. Runs that nobody
 //! here is reading wait in the `backlog`, and what is read is flushed before its `showing`. Authors' `heads` prove
-//! that the node is up to date, and `lag` tells when it is not.
+//! that the node is up to date, and `lag` tells when it is not. Every read asks for its `completeness`, which goes by both.
 //!
 //! Call [`Replica::turn`] with each of the port's briefings, and the rest as things happen. A turn's `groundwork` can be
 //! done first, on another thread.
 
-pub mod absences;
 mod assembly;
 mod awaited;
 mod backlog;
 mod cadence;
 mod claims;
 pub mod compact_deltas;
+pub mod completeness;
 pub mod copies;
 mod diff;
 pub mod enquiry;
@@ -38,6 +38,7 @@ mod left_out;
 pub mod message;
 mod outbox;
 mod probe;
+mod reach;
 mod readers;
 mod readiness;
 pub mod recall;
@@ -65,7 +66,6 @@ use tidewatch_fleet::{
     Timestamp,
 };
 
-use self::absences::Absences;
 use self::awaited::Awaited;
 use self::backlog::Backlog;
 use self::cadence::{AUTHOR_BYTES, Cadence};
@@ -82,6 +82,7 @@ use self::interests::{Restraint, Tiers};
 use self::lag::Lag;
 use self::left_out::LeftOut;
 use self::outbox::Outbox;
+use self::reach::Reach;
 use self::readers::{Readers, Scene};
 use self::readiness::Readiness;
 use self::recall::Recall;
@@ -248,7 +249,7 @@ pub struct Replica {
     errands: Errands,
     readiness: Readiness,
     awaited: Awaited,
-    absences: Absences,
+    reach: Reach,
     heads: Heads,
     lag: Lag,
     clocks: Clocks,
@@ -317,7 +318,7 @@ impl Replica {
             errands: Errands::default(),
             readiness: Readiness::new(config.me),
             awaited: Awaited::default(),
-            absences: Absences::default(),
+            reach: Reach::default(),
             heads: Heads::default(),
             lag: Lag::default(),
             clocks: Clocks::default(),
@@ -539,7 +540,7 @@ impl Replica {
         unlinked.iter().for_each(|peer| self.unlink(peer));
         self.read_mail(now, mail, &routes, out);
         self.take_back_branches(now.uptime);
-        self.note_absences(now, &routes);
+        self.note_reach(now, &routes);
         self.note_fast_clocks(now);
         self.linked_at = self.linked_at.or((!routes.neighbours.is_empty()).then_some(now.uptime));
         self.live_since = self.live_since.or(Some(now.uptime)).filter(|_| routes.is_live);
@@ -560,7 +561,7 @@ impl Replica {
             self.readiness.review(now.uptime, (&routes, &self.roster), &self.cadence, is_lacking);
         }
         self.review_heads(now.uptime, &routes);
-        self.review_lag(now.uptime);
+        self.review_lag(now.uptime, &routes);
         self.review_tiers(now.uptime, &routes);
         self.ask_for_wholes(now.uptime, &routes);
         self.review_standing(now.uptime, &routes);
@@ -669,6 +670,7 @@ impl Replica {
             view.set_urgent_snapshots(author, self.store.urgent_snapshots_shown(author))
         });
         view.overdue = self.wholes.overdue.clone();
+        view.overdue.extend(self.store.stranded());
         view.behind.clone_from(&self.store.behind);
         view.set_delays(self.store.set_back.clone(), self.store.delayed.clone());
     }

@@ -123,13 +123,13 @@ impl Replica {
         self.disk_failure.is_some() || self.store.saving_for(now) >= FLUSH_WAIT
     }
 
-    /// The authors whose wholes have been asked for in vain, or can be asked of nobody.
+    /// The authors whose wholes have been asked for in vain, can be asked of nobody, or are on no branch that is held.
     pub fn overdue(&self, now: Duration) -> MemberSet {
         let overdue = self.wholes.asked.iter().filter(|&(&author, it)| {
             !self.store.holding(author).covers(it.place)
                 && (now >= it.since + WHOLE_WAIT || self.feeds.feed(author).is_none())
         });
-        overdue.map(|it| *it.0).collect()
+        overdue.map(|it| *it.0).chain(self.store.stranded()).collect()
     }
 
     fn forget_met_wholes(&mut self) {

@@ -353,6 +353,11 @@ impl Store {
         self.irregular.iter().filter_map(|it| self.kept(it).ahead.as_ref())
     }
 
+    /// The authors that have a stranded urgent snapshot.
+    pub fn stranded(&self) -> impl Iterator<Item = MemberId> {
+        self.stranded_at.keys().copied()
+    }
+
     /// A node that takes the author live only passes it on, so that its readers see each batch whole.
     pub fn admit_urgent_snapshot(
         &mut self,
@@ -414,8 +419,9 @@ impl Store {
     /// For when readers are to be told something else of what only an author's urgent snapshot
     /// holds.
     pub fn note_keys_ahead(&mut self, now: Duration, author: MemberId) {
-        let Kept { ahead, holding, .. } = kept_mut(&mut self.authors, author);
-        if let Some((urgent_snapshot, whole)) = ahead.as_ref().zip(holding.branches().first()) {
+        let Kept { ahead, stranded, holding, .. } = kept_mut(&mut self.authors, author);
+        let shown = stranded.iter().chain(&*ahead);
+        for (urgent_snapshot, whole) in shown.zip(holding.branches().iter().take(1).cycle()) {
             let cells = urgent_snapshot.contribution.urgent_cells();
             let ahead = cells.filter(|(key, cell)| whole.contribution.packed_cell(key) != *cell);
             self.changes.note(now, || ahead.map(|it| it.0).collect());

@@ -382,6 +382,12 @@ impl Writer {
         place.start == self.start && place.sequence > self.saved_through
     }
 
+    /// The last batch that has been dated, if that is not yet saved.
+    pub fn unsaved_end(&self) -> Option<Place> {
+        let end = Place { start: self.start, sequence: self.tip.vector.reached(self.start) };
+        self.is_unsaved(end).then_some(end)
+    }
+
     pub fn has_unsaved(&self) -> bool {
         self.open.is_some() || !self.logged.is_empty()
     }

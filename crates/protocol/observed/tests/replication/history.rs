@@ -547,8 +547,7 @@ fn assert_an_absent_authors_write_is_in_a_gap(behind: Duration) {
     network.write(0, &[set("p001/r", 1)]);
     let time = network.nodes[0].replica.view().get("p001/r").unwrap().time;
     let query = Query { author: Some(id(0)), from: time, to: time, ..all_of("p001/r") };
-    let gaps =
-        network.nodes[1].replica.coverage(&query, &Default::default(), &Default::default()).gaps();
+    let gaps = network.coverage(1, &query, None).gaps();
     assert!(!gaps.is_empty(), "nothing is said to be missing");
 }
 
@@ -567,8 +566,8 @@ fn one_whose_clock_was_set_back_while_it_was_away_is_absent_from_its_last_known_
     network.run(30.0);
     network.nodes[0].clock_behind = Duration::from_secs(3600);
     network.write(0, &[set("p001/r", 1)]);
+    let gaps = network.coverage(1, &all_of("p001/r"), None).gaps();
     let reader = &network.nodes[1].replica;
-    let gaps = reader.coverage(&all_of("p001/r"), &Default::default(), &Default::default()).gaps();
     let (_, last) = reader.view().last_writes().find(|it| it.0 == id(0)).unwrap();
     assert!(
         matches!(&gaps[..], [it] if it.from <= last && it.to == Timestamp(u64::MAX)),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewatch_fleet::{Crypto, Hash, MemberSet, Timestamp, trial};
+use tidewatch_fleet::{Crypto, Hash, Timestamp, trial};
 use tidewatch_mesh::Capacity;
 use tidewatch_observed::history::Query;
 use tidewatch_observed::state::urgent_snapshot::UrgentDelta;
@@ -111,17 +111,20 @@ fn an_alarm_from_beyond_the_routes_comes_live_past_neighbours_with_interests() {
 #[test]
 fn an_author_beyond_the_routes_is_absent_only_while_it_is_not_heard() {
     let mut network = beyond_the_routes();
-    let is_absent = |it: &Network| {
-        let (query, heard) = (Query::of(ALARMS, Some(id(0))), MemberSet::from_iter([id(0)]));
-        it.nodes[6].replica.coverage(&query, &heard, &[].into()).absent.contains(id(0))
-    };
-    network.run(1.0);
-    assert!(is_absent(&network), "it may have just died");
+    let query = Query::of(ALARMS, Some(id(0)));
+    let is_absent = |it: &mut Network| it.coverage(6, &query, None).absent.contains(id(0));
+    let links = network.links();
+    let routes = Vec::from_iter(network.nodes.iter().map(|it| it.paths.clone()));
+    network.cut_off(|node| node == 0);
+    (4..8).for_each(|node| network.nodes[node].paths = routes[node].clone());
+    assert!(is_absent(&mut network), "it has just died");
+    network.link(links);
+    (4..8).for_each(|node| network.nodes[node].paths = routes[node].clone());
     network.run(30.0);
-    assert!(!is_absent(&network));
+    assert!(!is_absent(&mut network));
     network.nodes[6].paths.far.remove(id(0));
     network.run(1.0);
-    assert!(is_absent(&network));
+    assert!(is_absent(&mut network));
 }
 
 #[test]
@@ -220,16 +223,15 @@ fn asking_for_history_brings_its_author_level_and_until_then_there_is_a_gap() {
     network.write(0, &[set(SPEED, 1)]);
     let (from, to) = (Timestamp(0), Timestamp(u64::MAX));
     let query = Query { from, to, ..Query::of(SPEED, Some(id(0))) };
-    let in_reach = MemberSet::from_iter([id(0)]);
-    let gaps = |it: &Network| {
-        it.nodes[READER].replica.coverage(&query, &in_reach, &[].into()).gaps().len()
+    let asked = network.asked();
+    let gaps = |it: &mut Network| {
+        it.nodes[READER].replica.coverage(it.uptime, (&query, asked), &[].into()).gaps().len()
     };
-    assert_eq!(gaps(&network), 1);
-    network.nodes[READER].replica.attend(network.uptime, &query);
+    assert_eq!(gaps(&mut network), 1);
     network.run(0.2);
-    assert!(gaps(&network) == 1 && reading(&network, READER, SPEED).delay.is_some());
+    assert!(gaps(&mut network) == 1 && reading(&network, READER, SPEED).delay.is_some());
     network.run(1.5);
-    assert_eq!((gaps(&network), network.read(READER, SPEED)), (0, register(1)));
+    assert_eq!((gaps(&mut network), network.read(READER, SPEED)), (0, register(1)));
     network.run(65.0);
     assert!(reading(&network, READER, SPEED).delay.is_some());
 }

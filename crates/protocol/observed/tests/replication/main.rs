@@ -3,6 +3,7 @@
 mod backlog;
 mod busy_keys;
 mod coincidences;
+mod completeness;
 mod crowded;
 mod entries;
 mod faults;
@@ -11,7 +12,6 @@ mod freshness;
 mod heads;
 mod history;
 mod interests;
-mod lagging;
 mod left_out;
 mod liars;
 mod long_logs;

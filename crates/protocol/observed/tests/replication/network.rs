@@ -17,9 +17,9 @@ use tidewatch_mesh::{ByClass, Capacity, Class, RELAY_BITS_S, Reading};
 use tidewatch_observed::history::{self, Bookmark, Eras, Page, Query};
 use tidewatch_observed::record;
 use tidewatch_observed::{
-    Briefing, Chore, Config, Content, Done, Envelope, Errand, FleetTime, Groundwork,
-    IdempotencyKey, Message, Output, Parcel, Port, Receipt, Recovered, Replica, Reply, Report,
-    Routes, Taken, Ticket, Update, Value, Vouched, WriteError,
+    Asked, Briefing, Chore, Config, Content, Coverage, Done, Envelope, Errand, FleetTime,
+    Groundwork, IdempotencyKey, Message, Output, Parcel, Port, Receipt, Recovered, Replica, Reply,
+    Report, Routes, Taken, Ticket, Update, Value, Vouched, WriteError,
 };
 
 /// As in a node.
@@ -335,6 +335,24 @@ impl Network {
 
     pub fn read(&self, index: usize, key: &str) -> Option<Content> {
         self.nodes[index].replica.view().get(key).map(|reading| reading.content)
+    }
+
+    /// For a read of history that begins now. The fleet's time trails, as in a node.
+    pub fn asked(&self) -> Asked {
+        Asked { uptime: self.uptime, settled: self.now().wall.before(Duration::from_secs(8)) }
+    }
+
+    /// As the API reads history, which waits for proofs. `left` says when the query's author left the fleet.
+    pub fn coverage(&mut self, reader: usize, query: &Query, left: Option<Timestamp>) -> Coverage {
+        let (asked, departures) = (self.asked(), query.author.zip(left).into_iter().collect());
+        loop {
+            let found =
+                self.nodes[reader].replica.coverage(self.uptime, (query, asked), &departures);
+            if self.uptime >= asked.uptime + found.wait {
+                return found;
+            }
+            self.tick();
+        }
     }
 
     pub fn shown(&self, index: usize, key: &str) -> Shown {

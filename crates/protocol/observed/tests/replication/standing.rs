@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberSet, Roster, Timestamp};
+use tidewatch_fleet::{Roster, Timestamp};
 use tidewatch_observed::history::{Item, Query};
 use tidewatch_observed::sessions::{Heard, listed, listers, listing};
 use tidewatch_observed::standing::Standing;
@@ -44,10 +44,8 @@ fn standing(network: &Network, key: &str, current: &[u32]) -> Standing {
 }
 
 /// Of the first member's updates, at the second.
-fn coverage(network: &Network, left: Option<Timestamp>) -> Coverage {
-    let departures = left.map(|it| (id(0), it)).into_iter().collect();
-    let query = Query::of("p001/r", Some(id(0)));
-    network.nodes[1].replica.coverage(&query, &MemberSet::new(), &departures)
+fn coverage(network: &mut Network, left: Option<Timestamp>) -> Coverage {
+    network.coverage(1, &Query::of("p001/r", Some(id(0))), left)
 }
 
 fn spans(coverage: &Coverage) -> Vec<(Timestamp, Timestamp)> {
@@ -210,7 +208,7 @@ fn a_lost_disk_leaves_a_gap_from_its_last_known_write_and_a_restart_leaves_none(
         network.run(20.0);
         restarts.then(|| network.restart(0));
         (2..6).for_each(|it| spread(&mut network, (0, None), &[set("p001/r", it)]));
-        let coverage = coverage(&network, None);
+        let coverage = coverage(&mut network, None);
         assert_eq!(spans(&coverage), Vec::from_iter(is_lost.then_some((last, first))));
         assert!(coverage.absent.is_empty());
     }
@@ -228,7 +226,7 @@ fn a_lost_disk_leaves_a_gap_though_its_successor_writes_nothing_or_nobody_heard_
         network.restart_on(0, Disk::default());
         network.link(links);
         network.run(30.0);
-        let (spans, now) = (spans(&coverage(&network, None)), network.now().wall);
+        let (spans, now) = (spans(&coverage(&mut network, None)), network.now().wall);
         assert!(
             matches!(spans[..], [(from, to)] if from <= lost && lost <= to && to < now),
             "{spans:?}"
@@ -253,7 +251,9 @@ fn a_start_on_an_unset_clock_leaves_a_gap_until_that_is_set() {
         network.nodes[0].unset_by = Duration::ZERO;
         network.run(20.0);
         let spans = Vec::from_iter(
-            spans(&coverage(&network, None)).iter().map(|it| (it.0, it.1.since(set_at).as_secs())),
+            spans(&coverage(&mut network, None))
+                .iter()
+                .map(|it| (it.0, it.1.since(set_at).as_secs())),
         );
         assert_eq!(spans, vec![(last, 0); 1 + usize::from(is_lost)]);
     }
@@ -262,9 +262,9 @@ fn a_start_on_an_unset_clock_leaves_a_gap_until_that_is_set() {
 #[test]
 fn a_span_that_lacks_what_a_slow_clock_wrote_in_it_has_a_gap_however_often_that_happens() {
     let mut network = Network::ring(2, &[1]);
-    let gaps = |network: &Network, from| {
+    let gaps = |network: &mut Network, from| {
         let query = Query { from, ..Query::of("p001/r", Some(id(0))) };
-        network.nodes[1].replica.coverage(&query, &MemberSet::new(), &Default::default()).gaps()
+        network.coverage(1, &query, None).gaps()
     };
     let mut lost = Vec::new();
     for _ in 0..70 {
@@ -274,20 +274,19 @@ fn a_span_that_lacks_what_a_slow_clock_wrote_in_it_has_a_gap_however_often_that_
         (node.unset_by, node.clock_behind) = (Duration::from_secs(3600), Duration::from_secs(3600));
         network.write(0, &[set("p001/r", 2)]);
         network.run(3.0);
-        assert!(gaps(&network, from).iter().any(|it| (it.from, it.to.0) == (from, u64::MAX)));
+        assert!(gaps(&mut network, from).iter().any(|it| (it.from, it.to.0) == (from, u64::MAX)));
         network.nodes[0].unset_by = Duration::ZERO;
         network.run(3.0);
         lost.push(from);
     }
-    assert!(lost.into_iter().all(|from| gaps(&network, from).iter().any(|it| it.from == from)));
-    assert_eq!([Timestamp(0), network.now().wall].map(|it| gaps(&network, it).len()), [64, 0]);
+    assert!(lost.into_iter().all(|from| gaps(&mut network, from).iter().any(|it| it.from == from)));
+    assert_eq!([Timestamp(0), network.now().wall].map(|it| gaps(&mut network, it).len()), [64, 0]);
 }
 
 /// The updates and the gaps of p001's key from a time on, at the other node.
-fn found_from(network: &Network, from: Timestamp) -> (usize, usize) {
+fn found_from(network: &mut Network, from: Timestamp) -> (usize, usize) {
     let query = Query { from, ..Query::of("p001/r", Some(id(0))) };
-    let coverage =
-        network.nodes[1].replica.coverage(&query, &MemberSet::new(), &Default::default());
+    let coverage = network.coverage(1, &query, None);
     (local(network, 1, &query).len(), coverage.gaps().len())
 }
 
@@ -314,11 +313,12 @@ fn what_a_slow_clock_wrote_is_in_its_true_span_or_a_gap_though_it_never_fell_beh
         network.write(0, &[set("p001/r", 2)]);
         network.run(3.0);
         let from = from.after(Duration::from_secs(19));
-        assert_eq!(found_from(&network, from), found, "{slow_s} s slow");
+        assert_eq!(found_from(&mut network, from), found, "{slow_s} s slow");
         set_slow(&mut network, 0);
         network.run(5.0);
-        assert_eq!(found_from(&network, from), found, "{slow_s} s slow, and put right");
-        assert_eq!(found_from(&network, network.now().wall), (0, 0));
+        assert_eq!(found_from(&mut network, from), found, "{slow_s} s slow, and put right");
+        let now = network.now().wall;
+        assert_eq!(found_from(&mut network, now), (0, 0));
     }
 }
 
@@ -330,7 +330,7 @@ fn a_small_step_back_dates_no_batch_before_the_last() {
     set_slow(&mut network, 25);
     network.write(0, &[set("p001/r", 2)]);
     network.run(20.0);
-    assert_eq!(found_from(&network, from), (2, 0));
+    assert_eq!(found_from(&mut network, from), (2, 0));
 }
 
 #[test]
@@ -426,9 +426,12 @@ fn lose_a_disk_with_an_unheard_write(mut network: Network) {
     network.link(links);
     for _ in 0..300 {
         network.run(0.1);
-        assert!(!spans(&coverage(&network, None)).is_empty(), "90 is neither listed nor in a gap");
+        assert!(
+            !spans(&coverage(&mut network, None)).is_empty(),
+            "90 is neither listed nor in a gap"
+        );
     }
-    assert!(coverage(&network, None).absent.is_empty());
+    assert!(coverage(&mut network, None).absent.is_empty());
 }
 
 #[test]
@@ -446,7 +449,7 @@ fn a_member_that_has_left_has_a_gap_whatever_its_clock_said() {
         network.roster = Arc::new(roster);
         network.run(1.0);
         let (lost, left) = (reading(&network, 0, "p001/r").time, network.now().wall);
-        let spans = spans(&coverage(&network, Some(left)));
+        let spans = spans(&coverage(&mut network, Some(left)));
         assert!(matches!(spans[..], [(from, to)] if from <= lost && lost <= to && to.0 < u64::MAX));
     }
 }
@@ -463,9 +466,9 @@ fn a_retired_keys_last_writes_are_in_a_gap_until_they_have_come() {
     network.link(links);
     network.run(30.0);
     assert_eq!(network.read(1, "p001/r"), register(1));
-    assert_eq!(spans(&coverage(&network, None)).len(), 1);
+    assert_eq!(spans(&coverage(&mut network, None)).len(), 1);
     network.restart(0);
     network.run(30.0);
     assert_eq!(network.read(1, "p001/r"), register(90));
-    assert_eq!(spans(&coverage(&network, None)), []);
+    assert_eq!(spans(&coverage(&mut network, None)), []);
 }

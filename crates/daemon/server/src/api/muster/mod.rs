@@ -163,17 +163,11 @@ impl Api {
     ) -> Result<T, Problem> {
         let look = self.read(Tense::Past, staleness, |node, status, now| {
             let roster = node.ledger().roster().clone();
-            let in_reach = node.in_reach(now);
-            let is_dark =
-                |id| id != node.me() && roster.active(id).is_some() && !in_reach.contains(id);
-            let dark = Vec::from_iter(
-                roster.iter().filter(|it| is_dark(it.0)).map(|it| it.1.name.clone()),
-            );
             let is_live = status.state == tidewatch_node::State::Live;
-            let standing = (is_live, status.position, node.fleet_time(now), dark);
+            let standing = (is_live, status.position, node.fleet_time(now));
             Ok((register_of(node)?, roster, Work::of(node, now), standing))
         });
-        let (register, roster, work, (is_live, position, time, dark)) = look.await?;
+        let (register, roster, work, (is_live, position, time)) = look.await?;
         let place = filter
             .place
             .as_ref()
@@ -182,6 +176,7 @@ impl Api {
         filter.find = filter.find.map(|it| it.trim().to_lowercase());
 
         // Before the declarations are read, so that it vouches for them.
+        let lacking = self.lacking(staleness, "", tidewatch_observed::Need::RecentUrgent).await?;
         let glance = self.node.telemetry().glance();
         let (roll_calls, sightings) =
             (self.roll_calls().await?, self.declared(Topic::Sightings).await?);
@@ -190,8 +185,7 @@ impl Api {
         }
         let mut trails = self.trails.clone().lock_owned().await;
         trails.read_up_to(self, position).await?;
-        let unheard =
-            dark.into_iter().chain(names(&roster, &glance.incomplete)).chain(sightings.unread);
+        let unheard = names(&roster, &lacking).into_iter().chain(sightings.unread);
         let unheard = Vec::from_iter(BTreeSet::from_iter(unheard));
         let current = is_live && glance.progress.has_caught_up && trails.is_whole();
         aside(move || {

@@ -135,7 +135,7 @@ impl Writer {
     }
 
     /// Signs at once what history's gaps depend on, though there is nothing to write: that this start follows a lost
-    /// disk, or that its clock has been put right. Readers take a member that is in reach and silent to lack nothing.
+    /// disk, or that its clock has been put right. Readers that hold its head take it to lack nothing.
     pub fn sign_gaps(&mut self, time: Timestamp, store: &mut Store) {
         let date = self.dating.date(time, self.tip.time);
         let opens_a_gap = self.dating.before.is_none() && self.must_open_a_gap(store);
