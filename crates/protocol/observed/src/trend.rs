@@ -12,6 +12,8 @@ use crate::update::Action;
 
 /// Enough to show that they differ.
 const UNITS_MAX: usize = 8;
+/// The latest so many readings are remembered, in about 20 MB: six days of one a second.
+const COUNTED_MAX: usize = 1 << 19;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
 pub struct Bucket {
@@ -44,32 +46,12 @@ pub struct Trend {
     lateness_ms: u64,
     /// By bucket, and for the time after the last, the earliest gap that begins in it.
     gaps_from: BTreeMap<usize, Timestamp>,
-    recent: BTreeMap<MemberId, Recent>,
+    /// A source may give a reading again, as in a backfill or a new session. It was measured once.
+    counted: BTreeSet<Measurement>,
 }
 
-/// A reading's source time, the bits of its number, and whether it is uncertain.
-type Measurement = (Timestamp, u64, bool);
-
-/// A source may give its present reading again, as after a backfill or in a new session. It was measured once.
-#[derive(Debug, Default)]
-struct Recent {
-    written: Timestamp,
-    /// Those of an author's last batch, the one that stood before that, and its newest.
-    known: BTreeSet<Measurement>,
-    last: Option<Measurement>,
-    newest: Option<Measurement>,
-}
-
-impl Recent {
-    fn is_new(&mut self, written: Timestamp, measurement: Measurement) -> bool {
-        if std::mem::replace(&mut self.written, written) != written {
-            self.known = self.last.into_iter().chain(self.newest).collect();
-        }
-        self.last = Some(measurement);
-        self.newest = self.newest.filter(|it| it.0 > measurement.0).or(self.last);
-        self.known.insert(measurement)
-    }
-}
+/// A reading's source time, its author, the bits of its number, and whether it is uncertain.
+type Measurement = (Timestamp, MemberId, u64, bool);
 
 impl Trend {
     /// Each bucket takes in its start and not its end.
@@ -82,7 +64,7 @@ impl Trend {
             units: BTreeSet::new(),
             lateness_ms: 0,
             gaps_from: BTreeMap::new(),
-            recent: BTreeMap::new(),
+            counted: BTreeSet::new(),
         }
     }
 
@@ -138,10 +120,12 @@ impl Trend {
         } else if let Some(number) = number(&value) {
             let is_uncertain = source.quality == Some(Quality::Uncertain);
             if let Some((author, time)) = author.zip(source.time)
-                && let recent = self.recent.entry(author).or_default()
-                && !recent.is_new(written, (time, number.to_bits(), is_uncertain))
+                && !self.counted.insert((time, author, number.to_bits(), is_uncertain))
             {
                 return;
+            }
+            if self.counted.len() > COUNTED_MAX {
+                self.counted.pop_first();
             }
             bucket.summary = Some(Summary::with(bucket.summary, number));
             bucket.uncertain += u64::from(is_uncertain);

@@ -355,7 +355,7 @@ impl<'a> Composer<'a> {
         let others = Unpacked::default().take(key, sharers);
         let own = author.tip.entries_of(key);
         let mut context = Context::new(author, key, self.time, sharers, (own, &others));
-        context.garbage().into_iter().for_each(|op| self.push(key, op));
+        context.garbage(false).into_iter().for_each(|op| self.push(key, op));
         self.account_for(key, &context);
     }
 

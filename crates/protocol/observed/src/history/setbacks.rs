@@ -69,20 +69,22 @@ pub(crate) fn is_one_over(tip: &Contribution, time: Timestamp) -> bool {
 }
 
 /// Adds what a batch that follows `tip`, and one of the date `last`, must say of them. The date was `before` when the
-/// clock was last read. While the author `is_unsure` of its dates, a setback goes on.
+/// clock was last read. While the author `is_unsure` of its dates, a setback goes on. `past` is one that it has found
+/// out about only after it had ended.
 pub(crate) fn sign(
     tip: &Contribution,
     (last, before): (Timestamp, Timestamp),
-    is_unsure: bool,
+    (is_unsure, past): (bool, Option<Setback>),
     composer: &mut Composer,
 ) {
     let time = composer.time();
     let mut all = Vec::from_iter(of(&[tip]));
     let is_new = time < last || is_unsure && all.iter().all(|it| it.until.is_some());
     let is_over = |it: &Setback| !is_unsure && it.ends_by(time);
-    if !is_new && !all.iter().any(is_over) {
+    if !is_new && past.is_none() && !all.iter().any(is_over) {
         return;
     }
+    all.extend(past);
     all.extend(is_new.then_some(Setback { from: last.max(time), back_to: time, until: None }));
     // A node may start several times before its clock is set, and only the first says when that was.
     let over = all.extract_if(.., |it| is_over(it));

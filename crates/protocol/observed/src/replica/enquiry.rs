@@ -33,7 +33,7 @@ pub(super) const HEADS_MAX: usize = 256;
 const HEAD_BYTES_MAX: usize = 1024;
 /// No key is spelt so. An older release finds no history under it.
 const HEAD_KEY: &str = "$head";
-/// Where the way to an author is not known, a question for its head goes to this many neighbours.
+/// Where the way to an author is not known, a question goes to this many neighbours.
 const SEARCH_FAN_OUT: usize = 3;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,8 +114,8 @@ impl Open {
         rng: &mut impl Rng,
     ) -> MemberSet {
         let author = self.question.author;
-        if !self.question.is_for_a_head() {
-            return routes.feed(author).into_iter().collect();
+        if let Some(feed) = routes.feed(author).filter(|_| !self.question.is_for_a_head()) {
+            return MemberSet::from_iter([feed]);
         }
         let is_onward = |&peer: &MemberId| peer != self.asker && routes.ready.contains(peer);
         let known = detour.into_iter().chain(routes.feed(author)).find(is_onward);

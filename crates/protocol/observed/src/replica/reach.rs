@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, Now, Timestamp};
+use tidewatch_fleet::{MemberId, MemberSet, Now, Timestamp};
 
 use super::Replica;
 use crate::port::Routes;
@@ -14,6 +14,8 @@ use crate::port::Routes;
 pub struct Reach {
     /// By author.
     contacts: Vec<Option<Contact>>,
+    /// The authors that have ever been in reach.
+    met: MemberSet,
     /// The first turn and the last.
     turns: Option<(Now, Now)>,
     /// When an author last came into reach while this node was itself cut off, or just after a pause.
@@ -25,7 +27,7 @@ pub struct Contact {
     pub since: Duration,
     /// It is heard from beyond every route, and that stands for one.
     pub is_far: bool,
-    /// It came into reach after this node had caught up.
+    /// It came into reach after this node had caught up, or for a second time.
     pub has_returned: bool,
 }
 
@@ -50,7 +52,7 @@ impl Replica {
         if self.is_paused(now.uptime) {
             self.reach.contacts.clear();
         }
-        let (has_returned, reach) = (self.readiness.has_caught_up(), &mut self.reach);
+        let (has_caught_up, reach) = (self.readiness.has_caught_up(), &mut self.reach);
         reach.turns = Some((reach.turns.map_or(now, |it| it.0), now));
         reach.contacts.resize(self.roster.members.len(), None);
         let mut has_grown = false;
@@ -59,14 +61,16 @@ impl Replica {
             let is_reached = routes.reaches(author) && !routes.ready.is_empty();
             let is_far = routes.far.contains(author);
             let unbroken = it.filter(|it| it.is_far || !is_far).map(|it| Contact { is_far, ..it });
+            let has_returned = has_caught_up || reach.met.contains(author);
             if is_reached && it.is_none() {
-                has_grown = true;
+                has_grown |= has_returned;
+                reach.met.insert(author);
                 self.heads.begin_afresh(author);
             }
             let new = Contact { since: now.uptime, is_far, has_returned };
             *it = is_reached.then_some(unbroken.unwrap_or(new));
         }
-        if has_grown && has_returned {
+        if has_grown {
             let members = self.roster.all_active().map(|it| it.0);
             let kept = members.filter(|&it| {
                 it == self.me || reach.of(it).is_some_and(|it| it.since < now.uptime)

@@ -216,7 +216,7 @@ impl Writer {
         self.doubt_unticketed((updates, client), &mut composer, store);
         let has_facts = self.sign_facts(&mut composer, store);
         receipt.iter().for_each(|(_, key, op)| composer.push(key, op.clone()));
-        let forgotten = composer.forgotten;
+        let (forgotten, date) = (composer.forgotten, composer.time());
         let (only_frees, mut batch) = (composer.only_frees, composer.finish());
         if updates.iter().any(|update| update.key.starts_with(SHARED)) {
             batch.nonce = self.nonces.random();
@@ -229,6 +229,7 @@ impl Writer {
         }
 
         self.append(packed, next, has_facts.then_some(forgotten), store);
+        self.dating.note_write(now.uptime, date);
         if let Some((entry, (ring, key, _))) = entry.zip(receipt.as_ref()) {
             self.turns.entry(*ring).and_modify(|turns| turns.rotate_left(1));
             if let Some(held) = &mut self.held_receipts {
@@ -314,7 +315,7 @@ impl Writer {
         open.batches.extend(packed);
         self.heard.clear();
         self.ends.clear();
-        self.last_apart = Timestamp(0);
+        (self.last_apart, self.dating.misdated) = (Timestamp(0), None);
         self.folders.signed();
         if let Some(forgotten) = forgotten {
             self.forgotten = self.forgotten.with(forgotten);

@@ -66,6 +66,8 @@ pub struct Context<'a> {
     total: i128,
     given: Source,
     has_remarked: bool,
+    /// Our cell has a crowd mark of the running start, which is no garbage.
+    keeps_crowd_mark: bool,
     /// It needs a horizon.
     pub has_forgotten: bool,
     /// The writers of the tallies that it has folded, each with whether the tally was aged.
@@ -118,6 +120,7 @@ impl<'a> Context<'a> {
             may_forget: author.may_forget || is_large && author.start.is_some(),
             kind: None,
             has_remarked: false,
+            keeps_crowd_mark: false,
             is_written: false,
             is_deleted: false,
             swept: BTreeSet::new(),
@@ -132,7 +135,7 @@ impl<'a> Context<'a> {
     pub fn ops(&mut self, action: &'a Action) -> Option<Vec<Op>> {
         let (mut ops, mut tombstones) = (Vec::new(), BTreeMap::new());
         if !self.is_written {
-            ops.extend(self.garbage());
+            ops.extend(self.garbage(*action == Action::Delete));
         }
         ops.extend(self.remarks(action).into_iter().map(Remark::op));
         let op = match action {
@@ -166,7 +169,7 @@ impl<'a> Context<'a> {
                 Op::Mark(*quality, values.map(|it| it.0).collect())
             }
         };
-        if (self.members.len() > 1 || !self.contested.is_empty()) && !self.is_deleted {
+        if self.members.len() > 1 || !self.contested.is_empty() {
             self.bury(action, &mut tombstones);
         }
         if *action == Action::Delete {
@@ -271,6 +274,17 @@ impl<'a> Context<'a> {
             subjects.extend(stale_after_s.map(|_| Subject::AgeLimit));
         }
         subjects.retain(|&it| self.swept.insert(it));
+        if self.is_deleted {
+            // The deletion has named all that stood, but not what others had buried.
+            let all = (&self.members[..], &self.graves);
+            for subject in subjects.into_iter().filter(|it| crowds::SUBJECTS.contains(it)) {
+                let ahead = crowds::buried_rivals(all, (&self.members[0], subject), |it| {
+                    it.time >= self.now
+                });
+                tombstones.extend(ahead.into_iter().map(|(tag, it)| (tag, Takes::only(&it.body))));
+            }
+            return;
+        }
         let contested = self.contested.iter().filter(|it| {
             (*action == Action::Delete || subjects.contains(&it.1.subject()))
                 && !self.graves.has(it.0.author, &it.1)
@@ -287,7 +301,7 @@ impl<'a> Context<'a> {
                 {
                     rivals.retain(|it| is_ahead(it.1));
                     tombstones
-                        .extend((!self.keeps_crowd_mark()).then(|| crowds::mark(self.author.me)));
+                        .extend((!self.keeps_crowd_mark).then(|| crowds::mark(self.author.me)));
                 }
                 let all = (&self.members[..], &self.graves);
                 rivals.extend(crowds::buried_rivals(all, (&self.members[0], subject), is_ahead));
@@ -303,9 +317,14 @@ impl<'a> Context<'a> {
             others.iter().flat_map(|it| cell::content(&it.1).iter().map(|entry| (it.0, entry)));
         if *action == Action::Delete {
             let ours = Graves::of(std::slice::from_ref(own));
+            let has_a_crowd_mark = !crowds::marks(own.0, &own.1).is_empty();
             // A counter's writer might get our deletion and not another's, and add to what both took.
             let left = others.filter(|&(author, it)| match it.body {
                 Body::Total(_) => !ours.has(author, it),
+                // So might a reader, who would then have nothing left of ours to outrank what we did not name.
+                _ if has_a_crowd_mark && crowds::SUBJECTS.contains(&it.subject()) => {
+                    !ours.has(author, it)
+                }
                 _ => !self.graves.has(author, it),
             });
             tombstones.extend(left.map(|(author, it)| (Tag { author, dot: it.dot }, Takes::ALL)));
@@ -328,11 +347,8 @@ impl<'a> Context<'a> {
         }
     }
 
-    /// Whether our cell has a crowd mark of the running start, and anything for it to speak of.
-    fn keeps_crowd_mark(&self) -> bool {
-        let (me, own) = (self.author.me, &self.members[0].1);
-        let is_ours = |it: &Entry| self.author.start.is_none_or(|start| start == it.place().start);
-        self.is_register() && crowds::marks(me, own).iter().any(is_ours)
+    fn is_of_this_start(&self, entry: &Entry) -> bool {
+        self.author.start.is_none_or(|start| start == entry.place().start)
     }
 
     /// How many of other members' writes we have named in the time for which a tombstone is kept.
@@ -344,15 +360,17 @@ impl<'a> Context<'a> {
         self.members[0].1.iter().filter(is_counted).count()
     }
 
-    fn is_register(&self) -> bool {
-        crowds::SUBJECTS.iter().any(|&it| !cell::on(&self.members[0].1, it).is_empty())
+    /// Whether an entry of ours may have replaced, without naming it, one that its writer has yet to drop. That a third
+    /// member has buried it is not enough, since a reader may lack that member's tombstone.
+    fn outranks_unnamed(&self, entry: &Entry<'a>) -> bool {
+        let subject = if entry.body == Body::Deleted { Subject::Value } else { entry.subject() };
+        crowds::SUBJECTS.contains(&subject)
+            && !crowds::marks(self.author.me, &self.members[0].1).is_empty()
+            && self.is_held_from_before(subject, entry.time)
     }
 
-    /// Whether an entry of ours may have replaced one that still stands, without naming it.
-    fn outranks_unnamed(&self, entry: &Entry<'a>) -> bool {
-        crowds::SUBJECTS.contains(&entry.subject())
-            && !crowds::marks(self.author.me, &self.members[0].1).is_empty()
-            && self.others(entry.subject()).any(|it| it.1.time < entry.time)
+    fn is_held_from_before(&self, subject: Subject<'a>, time: Timestamp) -> bool {
+        self.members[1..].iter().any(|it| cell::on(&it.1, subject).iter().any(|it| it.time < time))
     }
 
     /// Other members' entries on a subject, but for those that are buried.
@@ -364,8 +382,8 @@ impl<'a> Context<'a> {
         })
     }
 
-    /// Drops what nobody needs any more of our cell, in a sweep or before a write.
-    pub fn garbage(&mut self) -> Vec<Op> {
+    /// Drops what nobody needs any more of our cell, in a sweep or before a write, which may be one that `deletes`.
+    pub fn garbage(&mut self, deletes: bool) -> Vec<Op> {
         let kind = self.kind;
         let (me, own) = (self.author.me, &self.members[0].1);
         let rivals = Rivals::new(me, self.author.facts, own);
@@ -404,9 +422,7 @@ impl<'a> Context<'a> {
             let is_gone = match &entry.body {
                 _ if Tally::of(entry).is_some() => false,
                 Body::Tombstone(tag, _) if tallies::is_denial(entry) => !liars.remove(&tag.author),
-                Body::Tombstone(tag, takes) if (*tag, *takes) == crowds::mark(me) => {
-                    !self.is_register()
-                }
+                Body::Tombstone(tag, takes) if (*tag, *takes) == crowds::mark(me) => false,
                 Body::Tombstone(tag, takes) if tag.author != me => {
                     self.is_spent((tag, *takes), &mut writes)
                 }
@@ -433,15 +449,63 @@ impl<'a> Context<'a> {
             left.extend(rivals.of(entry).filter(|it| forgotten.remove(&it.name()).is_some()));
         }
         self.has_forgotten |= !forgotten.is_empty();
+        gone.extend(forgotten.into_values());
+        gone.sort_unstable();
+        let remarks = self.remarks_on_dropping(&gone);
+        let (needed, spent) = self.review_crowd_marks(&gone, &rivals, deletes);
+        self.keeps_crowd_mark = needed.iter().any(|&at| self.is_of_this_start(&own[at as usize]));
         let mut folded = Vec::new();
         let mut tallies = self.renew_tallies(&mut gone, &mut folded);
         self.folded.extend(folded);
         tallies.extend(liars.into_iter().map(tallies::denial));
-        gone.extend(forgotten.into_values());
+        gone.extend(spent);
         gone.sort_unstable();
         gone.dedup();
         let prune = (!gone.is_empty()).then_some(Op::Prune(gone));
-        prune.into_iter().chain((!tallies.is_empty()).then_some(Op::Bury(tallies))).collect()
+        let bury = (!tallies.is_empty()).then_some(Op::Bury(tallies));
+        prune.into_iter().chain(bury).chain(remarks).collect()
+    }
+
+    /// The positions of our crowd marks that are still needed, and of the rest. A mark goes with the last entry that it
+    /// speaks of. But if a lost disk has taken that entry, the mark stands in for it.
+    fn review_crowd_marks(
+        &self,
+        gone: &[u32],
+        rivals: &Rivals<'_, 'a>,
+        deletes: bool,
+    ) -> (Vec<u32>, Vec<u32>) {
+        let (me, own) = (self.author.me, &self.members[0].1);
+        let Some(lost_at) = crowds::lost_at(me, own) else { return Default::default() };
+        let spoken_of =
+            || own.iter().zip(0..).filter(|it| crowds::SUBJECTS.contains(&it.0.subject()));
+        let is_orphaned = spoken_of().all(|it| rivals.is_hidden(it.0));
+        let has_a_use = spoken_of().any(|it| gone.binary_search(&it.1).is_err())
+            || is_orphaned && self.is_held_from_before(Subject::Value, lost_at);
+        let is_needed = |&at: &u32| {
+            let holds_the_rivals =
+                self.author.may_drop_tombstones || self.is_of_this_start(&own[at as usize]);
+            has_a_use && !deletes || !holds_the_rivals && (deletes || is_orphaned)
+        };
+        let marks = crowds::marks(me, own);
+        own.iter().zip(0..).filter(|it| marks.contains(it.0)).map(|it| it.1).partition(is_needed)
+    }
+
+    /// History follows a key's unit and age limit from batch to batch, so it must be told that they are `gone`. A reading
+    /// makes its own remarks.
+    fn remarks_on_dropping(&self, gone: &[u32]) -> Vec<Op> {
+        if gone.is_empty() || self.kind == Some(Kind::Register) {
+            return Vec::new();
+        }
+        let is_dropped = |subject| {
+            let held = cell::content(&self.members[0].1).iter().zip(0..);
+            let mut held = held.filter(|it| it.0.subject() == subject).peekable();
+            held.peek().is_some() && held.all(|it| gone.binary_search(&it.1).is_ok())
+        };
+        let remarks = [
+            (Subject::Unit, Remark::Unit(String::new())),
+            (Subject::AgeLimit, Remark::AgeLimit(None)),
+        ];
+        remarks.into_iter().filter(|it| is_dropped(it.0)).map(|it| it.1.op()).collect()
     }
 
     /// The members that have a tally of the running start which can't be true.

@@ -6,8 +6,13 @@
 //! some unnamed. Such a register holds one value for each writer, and a write costs the same however many there are.
 //!
 //! An unnamed value can come to the top again, if a member that had not seen it takes away the value that outranked it.
-//! So the writer keeps its buried value while an earlier one stands, and readers doubt what that would have outranked. A
-//! later write with an earlier date names the buried value, and so is not doubted.
+//! So the writer keeps its buried value until every earlier value has been dropped by its own writer, and readers doubt
+//! what the buried value would have outranked. A later write with an earlier date names the buried value, and so is not
+//! doubted.
+//!
+//! A deletion takes the mark along, since it names every value that the writer holds. But a deletion on a new disk takes
+//! the lost disk's value, and can name nothing. That disk's mark then outlives its value, and puts in doubt every value
+//! that is dated before the deletion.
 //!
 //! The same goes for units and age limits. The mark is packed as a tombstone of its own member's that takes nothing.
 //! Release 0.3.0 would pass over the mark and show no doubt, so until the fleet is on rules 8 a write names every rival.
@@ -15,7 +20,7 @@
 use std::cell::LazyCell;
 use std::slice;
 
-use tidewatch_fleet::{IncarnationId, MemberId};
+use tidewatch_fleet::{IncarnationId, MemberId, Timestamp};
 
 use super::rivals::Graves;
 use crate::state::cell;
@@ -39,6 +44,12 @@ pub(crate) fn mark(writer: MemberId) -> (Tag, Takes) {
 pub(crate) fn marks<'e, 'a>(writer: MemberId, entries: &'e [Entry<'a>]) -> &'e [Entry<'a>] {
     let (tag, takes) = mark(writer);
     cell::on(entries, Subject::Tombstone(tag, takes))
+}
+
+/// When a writer that has a mark lost its value, if that is gone.
+pub(crate) fn lost_at(writer: MemberId, entries: &[Entry]) -> Option<Timestamp> {
+    let marked_at = marks(writer, entries).iter().map(|it| it.time).max()?;
+    Some(cell::on(entries, Subject::Deleted).iter().map(|it| it.time).fold(marked_at, Ord::max))
 }
 
 /// The buried entries that would outrank a `writer`'s, and that it has not named. `is_later` goes by their dates.

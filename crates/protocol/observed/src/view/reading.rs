@@ -13,7 +13,8 @@ use tidewatch_fleet::{MemberId, Timestamp};
 use super::rivals::{Graves, Rivals};
 use super::tallies::Suspects;
 use super::{View, crowds};
-use crate::state::entry::{Body, Entry, Kind};
+use crate::state::cell;
+use crate::state::entry::{Body, Entry, Kind, Subject};
 use crate::state::facts::Facts;
 use crate::state::source::{Measured, Quality, Source};
 use crate::state::tag::Tag;
@@ -169,7 +170,17 @@ fn heed_crowds(all: &mut Vec<Standing>, members: &[(MemberId, Vec<Entry>)], grav
         let (entry, is_sure) = (last.entry, !last.is_in_doubt && !last.is_outdated);
         let writer = &members[members.partition_point(|it| it.0 < last.author)];
         let is_later = |it: &Entry| it.time > entry.time;
-        if !crowds::buried_rivals((members, graves), (writer, subject), is_later).is_empty() {
+        let has_lost_its_value = |(author, entries): &(MemberId, Vec<Entry>)| {
+            let is_spoken_of = |it: &Entry| crowds::SUBJECTS.contains(&it.subject());
+            crowds::lost_at(*author, entries) > Some(entry.time)
+                && !cell::content(entries)
+                    .iter()
+                    .any(|it| is_spoken_of(it) && graves.has(*author, it))
+                && !all.iter().any(|it| it.author == *author && is_spoken_of(it.entry))
+        };
+        if !crowds::buried_rivals((members, graves), (writer, subject), is_later).is_empty()
+            || subject == Subject::Value && members.iter().any(has_lost_its_value)
+        {
             all.iter_mut().for_each(|it| it.is_in_doubt |= std::ptr::eq(it.entry, entry));
         } else if is_sure && !crowds::marks(writer.0, &writer.1).is_empty() {
             all.retain(|it| {

@@ -191,3 +191,60 @@ fn a_write_to_a_crowded_register_ends_the_doubt_about_an_earlier_value() {
     network.run(10.0);
     assert_eq!(network.shown(2, KEY), sure(register(100)));
 }
+
+#[test]
+fn a_crowds_value_does_not_come_back_at_a_reader_that_lacks_the_write_that_buried_its_replacement()
+{
+    for is_deleted in [false, true] {
+        let (mut network, links) = after_a_crowd(|node| set(KEY, node as i64));
+        network.write(LATE, &[set(KEY, 100)]);
+        network.link(links);
+        network.settle(all, 60);
+        let before = network.nodes[LATE].replica.view();
+        network.write(DARK, &[delete(KEY)]);
+        network.settle(all, 30);
+        is_deleted.then(|| network.write(LATE, &[delete(KEY)]));
+        // A start sets off a sweep.
+        network.restart(LATE);
+        network.run(60.0);
+        // The reader has all but the deletion.
+        network.link(Vec::new());
+        network.restart_on(DARK, Default::default());
+        before.snapshots().iter().for_each(|it| give(&mut network, DARK, it));
+        show_late_to_dark(&mut network);
+        assert_eq!(network.shown(DARK, KEY), sure(register(100).filter(|_| !is_deleted)));
+    }
+}
+
+#[test]
+fn a_crowds_value_comes_back_only_in_doubt_if_its_replacement_is_deleted_on_a_new_disk() {
+    let (mut network, links) = after_a_crowd(|node| set(KEY, node as i64));
+    network.write(LATE, &[set(KEY, 100)]);
+    network.settle(|node| node != DARK, 30);
+    network.link(Vec::new());
+    network.restart_on(LATE, Default::default());
+    network.write(LATE, &[delete(KEY)]);
+    network.link(links);
+    for _ in 0..2 {
+        network.run(60.0);
+        assert!(matches!(network.shown(0, KEY), Shown::Either(_)), "{:?}", network.shown(0, KEY));
+        // A start sets off a sweep.
+        network.restart(LATE);
+    }
+    network.write(3, &[set(KEY, 101)]);
+    network.settle(all, 30);
+    assert_eq!(network.shown(0, KEY), sure(register(101)));
+}
+
+#[test]
+fn a_value_that_follows_a_deletion_in_its_batch_is_sure_though_a_crowds_fast_clock_is_ahead() {
+    let (mut network, _) = after_a_crowd(|node| set(KEY, node as i64));
+    network.nodes[LATE].clock_ahead = Duration::from_secs(20);
+    for (node, updates) in
+        [(LATE, vec![set(KEY, 100)]), (1, vec![delete(KEY)]), (2, vec![delete(KEY), set(KEY, 101)])]
+    {
+        network.write(node, &updates);
+        network.settle(|node| node != DARK, 30);
+    }
+    assert_eq!(network.shown(0, KEY), sure(register(101)));
+}

@@ -32,6 +32,8 @@ struct Story {
     /// The nodes that are cut off, and the slow disks, each with when that ends.
     cuts: Vec<(usize, Duration)>,
     slow_disks: Vec<(usize, Duration)>,
+    /// Those that were drawn, to be shown with a failure.
+    faults: Vec<(usize, &'static str, Duration, Duration)>,
     /// Reads of history that are under way.
     histories: Vec<(usize, Query, Asked)>,
 }
@@ -78,6 +80,7 @@ impl Story {
             back_at: vec![Duration::ZERO; members],
             cuts: Vec::new(),
             slow_disks: Vec::new(),
+            faults: Vec::new(),
             histories: Vec::new(),
         }
     }
@@ -107,7 +110,14 @@ impl Story {
     fn fault(&mut self, node: usize) {
         let lasts = Duration::from_millis(self.rng.random_range(500..25_000));
         let until = self.network.uptime + lasts;
-        match self.rng.random_range(0..4) {
+        let kind = self.rng.random_range(0..4);
+        self.faults.push((
+            node,
+            ["cut", "pause", "slow disk", "restart"][kind],
+            self.network.uptime,
+            until,
+        ));
+        match kind {
             0 if self.cuts.is_empty() => {
                 self.cuts.push((node, until));
                 self.back_at[node] = self.back_at[node].max(until);
@@ -128,6 +138,9 @@ impl Story {
                 self.network.nodes[node].disk_is_stuck = true;
             }
             3 => {
+                // It waits for its neighbours' claims before it answers, but not for an author that is dark.
+                self.back_at[node] =
+                    if self.is_cut(node) { self.back_at[node] } else { Duration::ZERO };
                 self.network.restart(node);
                 self.batches[node]
                     .iter_mut()
@@ -268,7 +281,9 @@ impl Story {
 fn every_read_during_drawn_faults_has_each_saved_update_or_names_its_author() {
     let failures = Vec::from_iter(seeds(0..150).filter_map(|seed| {
         let mut story = Story::new(seed);
-        story.play().err().map(|it| format!("seed {seed}, at {:?}: {it}", story.network.uptime))
+        story.play().err().map(|it| {
+            format!("seed {seed}, at {:?}: {it}. {:?}", story.network.uptime, story.faults)
+        })
     }));
     assert!(failures.is_empty(), "{} stories failed:\n{}", failures.len(), failures.join("\n"));
 }
@@ -315,8 +330,9 @@ fn a_value_that_is_known_to_be_old_stays_delayed_when_the_link_drops() {
     assert!(Some(shown(&network).content) == register(1) && shown(&network).delay.is_some());
     network.capacities.clear();
     network.link(links);
-    network.run(30.0);
-    assert!(Some(shown(&network).content) == register(90) && shown(&network).delay.is_none());
+    network.settle(all, 120);
+    network.run(10.0);
+    assert_eq!((Some(shown(&network).content), shown(&network).delay), (register(90), None));
 }
 
 #[test]

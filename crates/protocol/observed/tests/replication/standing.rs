@@ -283,6 +283,30 @@ fn a_span_that_lacks_what_a_slow_clock_wrote_in_it_has_a_gap_however_often_that_
     assert_eq!([Timestamp(0), network.now().wall].map(|it| gaps(&mut network, it).len()), [64, 0]);
 }
 
+#[test]
+fn a_write_that_a_slow_clock_dates_just_after_a_start_is_in_its_true_span_or_a_gap() {
+    for slow_by_s in [0, 25] {
+        let mut network = Network::ring(2, &[1]);
+        spread(&mut network, (0, None), &[set("p001/r", 1)]);
+        network.run(45.0);
+        let exported_to = network.now().wall;
+        network.run(9.0);
+        network.restart(0);
+        set_slow(&mut network, slow_by_s);
+        // It does not know the fleet's time until it is live.
+        network.nodes[0].is_isolated = true;
+        network.write(0, &[set("p001/r", 2)]);
+        network.run(3.0);
+        assert_ne!(found_from(&mut network, exported_to), (0, 0));
+        (network.nodes[0].is_isolated, network.nodes[0].is_time_confirmed) = (false, Some(true));
+        network.run(30.0);
+        assert_eq!(
+            found_from(&mut network, exported_to),
+            if slow_by_s == 0 { (1, 0) } else { (0, 1) }
+        );
+    }
+}
+
 /// The updates and the gaps of p001's key from a time on, at the other node.
 fn found_from(network: &mut Network, from: Timestamp) -> (usize, usize) {
     let query = Query { from, ..Query::of("p001/r", Some(id(0))) };
@@ -431,7 +455,10 @@ fn lose_a_disk_with_an_unheard_write(mut network: Network) {
             "90 is neither listed nor in a gap"
         );
     }
-    assert!(coverage(&mut network, None).absent.is_empty());
+    network.nodes[0].is_isolated = false;
+    network.run(15.0);
+    let found = coverage(&mut network, None);
+    assert!(found.absent.is_empty() && !spans(&found).is_empty());
 }
 
 #[test]

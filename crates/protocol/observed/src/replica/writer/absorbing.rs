@@ -128,7 +128,8 @@ impl Writer {
                 notes.note(INHERITED, Fact::After(Vec::new()));
                 self.tidy(notes, store);
             }
-            if self.must_open_a_gap(store) {
+            self.dating.check_first_write();
+            if self.dating.misdated.is_some() || self.must_open_a_gap(store) {
                 self.tidy(self.composer(time), store);
             }
         }
@@ -291,7 +292,7 @@ impl Writer {
         let mut notes = Composer::new(&joined, date);
         notes.note(ENDS, lost_disks::ends(&[end].into()));
         lost_names::sign(&[&self.tip, &branch.contribution], &joined, &mut notes);
-        setbacks::sign(&joined, (end.1, date), self.dating.is_unsure, &mut notes);
+        setbacks::sign(&joined, (end.1, date), (self.dating.is_unsure, None), &mut notes);
         self.note_repeats((&branch.contribution, false), &mut notes, store);
         if let Ok(next) = joined.fold(Owner::Checked, self.start, &notes.finish().pack()) {
             self.leap(next, store);

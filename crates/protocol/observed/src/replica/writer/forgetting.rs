@@ -121,7 +121,7 @@ impl Writer {
         setbacks::sign(
             &self.tip,
             (self.tip.time.max(self.last_apart), self.dating.before.unwrap_or(self.tip.time)),
-            self.dating.is_unsure,
+            (self.dating.is_unsure, self.dating.misdated),
             composer,
         );
         if !self.ends.is_empty() {
