@@ -474,7 +474,7 @@ impl<'a> Context<'a> {
         rivals: &Rivals<'_, 'a>,
         deletes: bool,
     ) -> (Vec<u32>, Vec<u32>) {
-        let (me, own) = (self.author.me, &self.members[0].1);
+        let (&Author { me, may_drop_tombstones, .. }, own) = (self.author, &self.members[0].1);
         let Some(lost_at) = crowds::lost_at(me, own) else { return Default::default() };
         let spoken_of =
             || own.iter().zip(0..).filter(|it| crowds::SUBJECTS.contains(&it.0.subject()));
@@ -482,8 +482,7 @@ impl<'a> Context<'a> {
         let has_a_use = spoken_of().any(|it| gone.binary_search(&it.1).is_err())
             || is_orphaned && self.is_held_from_before(Subject::Value, lost_at);
         let is_needed = |&at: &u32| {
-            let holds_the_rivals =
-                self.author.may_drop_tombstones || self.is_of_this_start(&own[at as usize]);
+            let holds_the_rivals = may_drop_tombstones || self.is_of_this_start(&own[at as usize]);
             has_a_use && !deletes || !holds_the_rivals && (deletes || is_orphaned)
         };
         let marks = crowds::marks(me, own);
