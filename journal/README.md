@@ -195,7 +195,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [What a bridge owes](design/what-a-bridge-owes.md)
 - [A blank takes nothing away](design/a-blank-takes-nothing-away.md)
 - [What the console may say](design/what-the-console-may-say.md)
-- [A muster that no clock can fool](design/muster.md)
+- [A muster that no clock can fool](design/muster.md), and [the muster by what was seen](design/the-muster-by-what-was-seen.md), which replaced its dates
 - [A control room's screen](design/a-control-rooms-screen.md)
 - [The fleet from shore](design/the-fleet-from-shore.md)
 - [A newcomer's trial of a working day](design/a-newcomers-trial.md)

@@ -4,6 +4,23 @@ There is one entry for each bug, or for each hunt. It tells how the bug showed, 
 An entry says *open*, or that a test is expected to fail, as of the day that it was written. Only [the known issues](../../docs/known-issues.md) say what is open now.
 [The journal's first page](../README.md) has the design decisions.
 
+## Found in 0.4.0
+
+- [ledger-1, K29, C6: revoking a key made an old drill account for everyone](in-0.4.0/ledger-1-a-drill-accounts-for-a-fire.md)
+- [ledger-5, K18, B4: a lock that waited in a stall did not undo a sighting](in-0.4.0/ledger-5-a-lock-dated-before-a-sighting.md)
+- [ledger-6: a roll call from a cut vanished if its starter had been removed](in-0.4.0/ledger-6-a-roll-call-whose-key-had-ended.md)
+- [ledger-7: a taking back on an empty disk left its person accounted for](in-0.4.0/ledger-7-a-taking-back-on-an-empty-disk.md)
+- [operator-1, K36: setting the time accounted for missing people](in-0.4.0/operator-1-setting-the-time-accounts-for-people.md)
+- [operator-5, console-control-9: the muster ignored holds, and a dispatch undid no sighting](in-0.4.0/operator-5-the-muster-ignored-holds.md)
+- [operator-6: a key in doubt could account for people and end a roll call](in-0.4.0/operator-6-a-key-in-doubt-declared.md)
+- [operator-7: a refounding dropped the roll call of a newcomer](in-0.4.0/operator-7-a-refounding-dropped-a-roll-call.md)
+- [operator-8, record-4, C18: a muster that was not whole did not say so](in-0.4.0/operator-8-a-muster-that-was-not-whole.md)
+- [leads7-7, B3: a drill in a cut answered a later emergency](in-0.4.0/leads7-7-a-drill-in-a-cut.md)
+- [guards-1: a second signature of one draft split the count](in-0.4.0/guards-1-a-second-signature.md)
+- [guards-3: telemetry or one person left no room for a roll call](in-0.4.0/guards-3-no-room-for-a-roll-call.md)
+- [guards-4: a taking back that was dated ahead kept every node from sighting its person](in-0.4.0/guards-4-a-taking-back-dated-ahead.md)
+- [console-control-3: a filter that could not be seen hid the missing](in-0.4.0/console-control-3-a-filter-out-of-sight.md)
+
 ## Found in 0.3.0
 
 - [An acknowledgement covers the next alarm at a node that missed the first](in-0.3.0/an-acknowledgement-covers-the-next-alarm.md)

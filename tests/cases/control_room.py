@@ -99,6 +99,33 @@ def a_roll_call_by_passkey_goes_on_in_a_cut_and_an_expired_lock_off_is_asked_aga
     phone.says("#roll-call", "Started by cat at p003")
 
 
+def no_filter_that_is_out_of_sight_hides_people_in_a_roll_call(site):
+    phone = site.open()
+    site.run("transfer ada bo --to p002 @sam", "roll-call start @cat")
+    phone.tab("muster")
+    phone.says("#muster-total", "6 of 6 unaccounted for")
+    phone.tap("#muster-places li:first-child button")
+    phone.says("#muster-everyone", "Only p002. Show everyone")
+    phone.check("expected only those at p002", lambda: "sue" not in phone.text("#muster-people"), "#muster-people")
+    phone.tap("#muster-all")
+    phone.tap("#muster-seen")
+    phone.fill("#place", "ashore")
+    phone.begin()
+    sign_and_close(phone, "sue", "Saved")
+    phone.says("#muster-total", "4 of 6 unaccounted for")
+    phone.says("#muster-people", "sue")
+
+    phone.tap("#muster-places li:last-child button")
+    phone.says("#muster-everyone", "Only ashore")
+    phone.tap("#muster-people [value=ada]")
+    phone.fill("#muster-find", "cy")
+    phone.says("#muster-people", "Unaccounted Also ticked: ada")
+    phone.tap("#muster-everyone")
+    phone.says("#muster-people", "sue")
+    site.run("roll-call start --again @cat")
+    phone.says("#muster-seen", "I see these…")
+
+
 def a_technicians_phone_opens_on_their_turbine_and_their_next_step(site):
     phone = site.open()
     site.run("lockout T2 @sam")
@@ -264,6 +291,7 @@ def each_members_health_is_shown_with_its_age_once_someone_asks(site):
 CASES = [
     each_members_health_is_shown_with_its_age_once_someone_asks,
     a_roll_call_by_passkey_goes_on_in_a_cut_and_an_expired_lock_off_is_asked_again,
+    no_filter_that_is_out_of_sight_hides_people_in_a_roll_call,
     a_technicians_phone_opens_on_their_turbine_and_their_next_step,
     a_barred_turbine_with_no_lockout_is_listed_and_drawn,
     thirty_rows_fit_a_wide_screen_and_no_badge_is_cut_off_on_any,

@@ -59,13 +59,6 @@ def heal(site):
         site.await_live(name)
 
 
-def is_surely_at(site, place):
-    rows = [ada(site, node) for node in (SHORE, VESSEL)]
-    return all(
-        place in it["place"].values() and not it["disagrees"] and not it["source"].get("may_be_later") for it in rows
-    )
-
-
 @case
 def sighting_by_a_fast_clock_never_outranks_a_later_one(site):
     found(site)
@@ -78,37 +71,39 @@ def sighting_by_a_fast_clock_never_outranks_a_later_one(site):
         "the vessel's sighting to reach the shore",
         lambda: site.get("/v1/observed?prefix=v001/$alarms/sightings/", SHORE)["values"],
     )
-    is_settled = within(60, lambda: not any(it.get("may_be_later") for it in ada(site)["disagrees"]))
     row = ada(site)
-    return is_settled and row["place"]["kind"] == "ashore", f"ada went ashore last, and the muster has {row}"
+    is_in_doubt = [(it["place"]["name"], it["may_be_later"]) for it in row["disagrees"]] == [(VESSEL, True)]
+    return is_in_doubt and row["place"]["kind"] == "ashore", f"ada went ashore last, and the muster has {row}"
 
 
-def sighting_gets_its_true_time(site, ahead):
+def sighting_replaces_what_its_node_held(site, ahead):
     found(site)
-    reboot_in_a_cut(site, ahead, down_s=30)
-    signed_from = time.time()
+    see_ada(site, "ashore", SHORE)
+    until("the vessel to have it", lambda: ada(site, VESSEL)["source"])
+    reboot_in_a_cut(site, ahead)
     see_ada(site, VESSEL, VESSEL)
     signed_by = time.time()
     site.end(VESSEL)
     start_with_clock(site, VESSEL)
     heal(site)
-    is_sure = within(60, lambda: is_surely_at(site, VESSEL))
-    dated = datetime.fromisoformat(ada(site)["source"]["time"]).timestamp()
-    # The fleet's time is reckoned from the last decision, which a live node has within 25 s.
-    return (
-        is_sure and signed_from - 25 < dated < signed_by + 5,
-        f"it is dated {dated - signed_from:.0f} s after its signing",
-    )
+    is_aboard = lambda row: row["place"]["name"] == VESSEL and not row["disagrees"]
+    is_shown = within(60, lambda: is_aboard(ada(site)) and is_aboard(ada(site, VESSEL)))
+    source = ada(site)["source"]
+    is_labelled = source["may_be_later"] and datetime.fromisoformat(source["time"]).timestamp() < signed_by + 5
+    see_ada(site, "ashore", SHORE)
+    row = ada(site)
+    is_replaced = row["place"]["kind"] == "ashore" and not row["disagrees"]
+    return is_shown and is_labelled and is_replaced, f"the vessel's sighting was shown as {source}, and then {row}"
 
 
 @case
-def sighting_by_a_slow_clock_gets_its_true_time_though_its_node_restarts(site):
-    return sighting_gets_its_true_time(site, -HOURS_5)
+def sighting_by_a_slow_clock_follows_what_its_node_held_and_precedes_the_next(site):
+    return sighting_replaces_what_its_node_held(site, -HOURS_5)
 
 
 @case
-def sighting_by_a_fast_clock_gets_its_true_time_though_its_node_restarts(site):
-    return sighting_gets_its_true_time(site, HOURS_5)
+def sighting_by_a_fast_clock_follows_what_its_node_held_and_precedes_the_next(site):
+    return sighting_replaces_what_its_node_held(site, HOURS_5)
 
 
 @case

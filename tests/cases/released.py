@@ -185,6 +185,8 @@ def what_0_4_0_stored_opens_whole_and_stays_safe_through_the_move_to_rules_9(pro
     with handed_over(program, pinned("0.4.0")) as (fleet, then):
         open_whole(fleet, then)
         until("the turbines that were safe to be safe again", lambda: safe(fleet) == then["safe"])
+        bo = lambda: fleet.get("p003", "/v1/muster?find=bo")["people"][0]
+        assert (bo()["place"]["name"], bo()["source"]["kind"], bo()["source"]["by"]) == ("T1", "sighting", "sam"), bo()
         bring_in_rules(fleet, RULES_OF["0.4.0"], RULES_NEWEST)
         until("the same turbines to be safe under rules 9", lambda: safe(fleet) == then["safe"])
         fleet.kill(*ALL)

@@ -65,7 +65,7 @@ def lost_sighting(record: Record) -> None:
     unseen = next(it["person"] for it in muster.answer["people"] if not it["accounted"])
     knowing = copy.deepcopy(muster)
     knowing.node = "a new node"
-    fields = {"path": "/v1/transfers", "body": {"people": [unseen]}, "status": 200, "dated_ms": 2**62}
+    fields = {"path": "/v1/transfers", "body": {"people": [unseen]}, "status": 200, "follows": 2**62}
     record.notes += [knowing, Note(kind="declared", node=knowing.node, sent=ended + 1, at=ended + 2, **fields)]
 
 
@@ -76,7 +76,7 @@ def accounted_after_a_later_lock(record: Record) -> None:
         "", [STRING, LOCK | {"agreed_time": "2001-01-01T00:00:00Z"}], ("/v1/status", 200, {"position": 2}, None), muster
     )(record)
     for at, path in enumerate(["/v1/roll-calls", "/v1/transfers"]):
-        fields = {"path": path, "body": {"people": TECHNICIANS[:1]}, "status": None, "dated_ms": 0}
+        fields = {"path": path, "body": {"people": TECHNICIANS[:1]}, "status": None, "follows": 0}
         record.notes.append(Note(kind="declared", node="p001", sent=at, at=at + 0.5, **fields))
 
 

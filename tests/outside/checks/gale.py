@@ -325,7 +325,7 @@ def the_muster_is_true(history: History) -> Iterator[str]:
 
     def stands(note: SimpleNamespace, position: float) -> bool:
         own = (it for it in locks if it["person"] in note.body["people"] and it["position"] <= position)
-        return all(round(1000 * seconds(it["agreed_time"])) <= note.dated_ms for it in own)
+        return all(it["position"] <= note.follows for it in own)
 
     began = min((note.sent for note in history.of("declared") if note.path == "/v1/roll-calls"), default=math.inf)
     sightings = [note for note in history.of("declared") if note.path == "/v1/transfers" and note.at > began]

@@ -39,7 +39,9 @@ def declare(node, path: str, person: str, **asked) -> None:
         sent = node.call(
             "POST", "/v1/declarations", body={"declaration": draft.answer["declaration"], "signing": signing}
         )
-        fields = {"path": path, "body": asked, "status": sent.status, "dated_ms": draft.answer["declaration"]["at"]}
+        # The last of a sighting's answers opens with the position that it follows.
+        answers = draft.answer["declaration"]["says"].get("sighting", {}).get("answers") or ["0"]
+        fields = {"path": path, "body": asked, "status": sent.status, "follows": int(answers[-1][:16], 16)}
         node.record.note("declared", node=node.name, sent=draft.sent, **fields)
 
 

@@ -17,11 +17,11 @@ pub struct Muster {
     pub time: Time,
     /// The members that this node does not hear, or has not heard in full. Their sightings may be missing.
     pub unheard: Vec<String>,
-    /// Those under way, newest first. There are several only if nodes started them in a cut.
+    /// Those under way, newest first. Nodes in a cut can start several, and each keeps its own count.
     pub roll_calls: Vec<RollCall>,
-    /// The people in the register.
+    /// The people in the register, and the owners of any other locks.
     pub total: usize,
-    /// Null unless a roll call is under way.
+    /// Those whom any roll call has yet to account for. Null unless a roll call is under way.
     pub unaccounted: Option<usize>,
     /// Every place that has a person or a lock, whatever the filter.
     pub places: Vec<Headcount>,
@@ -102,10 +102,14 @@ pub struct Mustered {
     pub place: Place,
     /// The latest that is known of them.
     pub source: Option<Evidence>,
-    /// What puts them somewhere else: a lock that is still on, or a sighting at another node that may be as late.
+    /// What puts them somewhere else: a lock that is still on, or a sighting that may be as late.
     pub disagrees: Vec<Evidence>,
-    /// Null unless a roll call is under way.
+    /// Whether every roll call has accounted for them. Null unless a roll call is under way.
     pub accounted: Option<bool>,
+    /// If only some roll calls have accounted for them, the ids of those.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub accounted_only_in: Vec<Hash>,
     pub locks: Vec<MusteredLock>,
 }
 
@@ -120,6 +124,9 @@ pub struct Evidence {
     pub by: Option<String>,
     /// and at which member.
     pub node: Option<String>,
+    /// The key that signed a sighting has since been revoked or replaced, so the sighting accounts for nobody.
+    #[serde(default)]
+    pub key_ended: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -166,12 +173,24 @@ pub struct RollCall {
     pub by: String,
     pub node: String,
     pub reason: Option<String>,
+    /// It had been ended, by a signature that no longer counts. Sightings from before that end do not count in it.
+    #[serde(default)]
+    pub reopened: bool,
+    /// Those whom this roll call has yet to account for. Only `/v1/muster` counts them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unaccounted: Option<usize>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct RollCalls {
-    /// Those under way, newest first. One that began in the last few seconds, or across a cut, may be missing.
+    /// Those under way, newest first.
     pub roll_calls: Vec<RollCall>,
+    /// Unless it is true, this node is cut off or catching up, and any roll call may be missing.
+    #[serde(default)]
+    pub current: bool,
+    /// The members that this node does not hear, or has not heard in full. Their roll calls may be missing.
+    #[serde(default)]
+    pub unheard: Vec<String>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -197,4 +216,7 @@ pub struct StartOfRollCall {
 pub struct EndOfRollCall {
     /// End the roll call, although some people are unaccounted for.
     pub anyway: bool,
+    /// End only the roll call with this id, of which 8 digits are enough.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub only: Option<String>,
 }

@@ -9,7 +9,7 @@ use tidewatch_api_types::{
     Register, RollCall, StartOfRollCall, Time, Transfer,
 };
 use tidewatch_client::Client;
-use tidewatch_fleet::Timestamp;
+use tidewatch_fleet::{Hash, Timestamp};
 use tidewatch_ledger::{Place, SIGHTED_MAX, Says, is_same_name};
 
 use crate::decide::{Ask, EXIT_CODES, Terms};
@@ -71,6 +71,9 @@ pub enum RollCallCommand {
         // Off, so that nobody ends a search by a slip. See journal/design/muster.md.
         #[arg(long)]
         anyway: bool,
+        /// If several roll calls are under way, end only the roll call with this id.
+        #[arg(long, value_name = "ID")]
+        only: Option<String>,
         #[command(flatten)]
         declaring: Declaring,
     },
@@ -90,9 +93,13 @@ pub fn command(command: &Command) -> Result<ExitCode> {
                     if drafted == reason && (*again || replaces.is_empty()))
             })?;
         }
-        Command::RollCall(RollCallCommand::End { anyway, declaring }) => {
-            declaring.open()?.declare("/v1/roll-calls/end", &EndOfRollCall { anyway: *anyway }, |says| {
-                matches!(says, Says::EndOfRollCall { unaccounted, .. } if *anyway || *unaccounted == 0)
+        Command::RollCall(RollCallCommand::End { anyway, only, declaring }) => {
+            let asked = EndOfRollCall { anyway: *anyway, only: only.clone() };
+            let is_meant =
+                |id: &Hash| only.as_ref().is_none_or(|it| id.to_string().starts_with(it));
+            declaring.open()?.declare("/v1/roll-calls/end", &asked, |says| {
+                matches!(says, Says::EndOfRollCall { ends, unaccounted }
+                    if (*anyway || *unaccounted == 0) && ends.iter().all(is_meant))
             })?;
         }
         Command::AskAgain(terms) => {
@@ -197,10 +204,27 @@ fn show(muster: &Muster) {
             others.unwrap_or_default()
         ));
     }
-    for RollCall { started, by, node, reason, .. } in roll_calls {
+    for RollCall { id, started, by, node, reason, reopened, unaccounted } in roll_calls {
         let reason = reason.as_ref().map_or(String::new(), |it| format!(": {it}"));
         let started = format!("started {} ago by {by} at {node}", age(*started, *time));
         print::line(print::plain(&format!("ROLL CALL, {started}{reason}")));
+        if *reopened {
+            print::line(
+                "  Its end no longer counts, since the signer's key or role has changed. End it again.",
+            );
+        }
+        if let Some(count) = unaccounted.filter(|_| roll_calls.len() > 1) {
+            print::line(format!(
+                "  Its id is {:.8}, and it has accounted for {}.",
+                id.to_string(),
+                total.saturating_sub(count)
+            ));
+        }
+    }
+    if roll_calls.len() > 1 {
+        print::line(
+            "Each roll call keeps its own count. A sighting that is signed now answers them all. `tidewatch roll-call end --only ID` ends one.",
+        );
     }
     match unaccounted {
         Some(0) => print::line(format!("All {total} are accounted for.\n")),
@@ -241,10 +265,19 @@ fn source(evidence: &Evidence) -> String {
 }
 
 fn row(person: &Mustered, now: Time) -> [String; 7] {
-    let missing = (person.accounted == Some(false)).then(|| "UNACCOUNTED".into());
+    let answered = person.accounted_only_in.iter().map(|it| format!("{:.8}", it.to_string()));
+    let missing = (person.accounted == Some(false)).then(|| match Vec::from_iter(answered) {
+        none if none.is_empty() => "UNACCOUNTED".into(),
+        some => format!("UNACCOUNTED, except in {}", some.join(", ")),
+    });
+    let by_an_ended_key = person.source.as_ref().filter(|it| it.key_ended);
+    let missing = missing
+        .into_iter()
+        .chain(by_an_ended_key.map(|_| "signed with a key that has ended".into()));
     let disagreements = person.disagrees.iter().map(|it| match it.kind {
         _ if it.may_be_later => format!("{} says {}, perhaps later", source(it), it.place),
         EvidenceKind::Sighting => format!("{} says {}", source(it), it.place),
+        EvidenceKind::Dispatch => format!("crew also sent to {}", it.place),
         _ => format!("lock still on {}", it.place),
     });
     let tries = person.locks.iter().filter_map(|lock| {
@@ -264,6 +297,6 @@ fn row(person: &Mustered, now: Time) -> [String; 7] {
         person.source.as_ref().map_or("-".into(), |it| {
             format!("{}{}", age(it.time, now), if it.may_be_later { " or less" } else { "" })
         }),
-        Vec::from_iter(missing.into_iter().chain(disagreements).chain(tries)).join("; "),
+        Vec::from_iter(missing.chain(disagreements).chain(tries)).join("; "),
     ]
 }

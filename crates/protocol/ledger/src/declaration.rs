@@ -14,8 +14,11 @@ use tidewatch_fleet::{Crypto, Hash, Purpose, Statement, Timestamp};
 
 use crate::edition::Edition;
 use crate::passkey::host_of;
+use crate::refounding::restoring::Restored;
 use crate::work::ended_keys::EndedKeys;
-use crate::{PersonalKey, PersonalSignature, Refusal, Register, Role, words};
+use crate::{
+    Doubt, Ledger, Person, PersonalKey, PersonalSignature, Refusal, Register, Role, words,
+};
 
 /// With the longest names and a passkey's signature, a sighting still fits one value of observed state.
 pub const SIGHTED_MAX: usize = 100;
@@ -62,7 +65,7 @@ pub enum Says {
     },
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Place {
     Turbine(String),
@@ -92,7 +95,7 @@ impl Topic {
         }
     }
 
-    /// An older declaration counts for nothing, so its node may delete it.
+    /// Its node may delete an older declaration, unless an open roll call needs it.
     pub fn life(self) -> Duration {
         match self {
             Topic::Acknowledgements | Topic::Sightings => 30 * DAY,
@@ -102,6 +105,14 @@ impl Topic {
 }
 
 impl Says {
+    pub fn topic(&self) -> Topic {
+        match self {
+            Says::Acknowledgement { .. } => Topic::Acknowledgements,
+            Says::Sighting { .. } => Topic::Sightings,
+            Says::RollCall { .. } | Says::EndOfRollCall { .. } => Topic::RollCalls,
+        }
+    }
+
     /// Whether it can only make people be looked for. In doubt, such a declaration counts.
     pub fn protects(&self) -> bool {
         matches!(self, Says::RollCall { .. } | Says::Sighting { place: Place::Unknown, .. })
@@ -112,14 +123,6 @@ impl Declaration {
     /// What a key file signs.
     pub fn id(&self, fleet: Hash) -> Hash {
         Hash::of("declaration", &(fleet, self))
-    }
-
-    pub fn topic(&self) -> Topic {
-        match self.says {
-            Says::Acknowledgement { .. } => Topic::Acknowledgements,
-            Says::Sighting { .. } => Topic::Sightings,
-            Says::RollCall { .. } | Says::EndOfRollCall { .. } => Topic::RollCalls,
-        }
     }
 
     /// A passkey signs these too, so a change of one letter voids the signatures that are still in force.
@@ -185,15 +188,25 @@ pub struct SignedDeclaration {
     pub signature: PersonalSignature,
 }
 
-/// A declaration whose signature holds. Only [`Declarers::check`] makes one.
+/// What the register now makes of the key that signed a declaration.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum KeyState {
+    /// It is the person's key, and their role allows what they signed.
+    Sound,
+    /// It has been revoked or replaced or is in doubt, or the role no longer allows that. A thief may have signed.
+    Ended,
+    /// The signature is of no key that this fleet knows the person to have had.
+    Unknown,
+}
+
+/// A declaration whose signature has been looked at. Only [`Declarers`] makes one.
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Declared {
     pub says: Says,
     pub at: Timestamp,
     pub is_undated: bool,
-    /// When it was made. Its node may narrow this later, with no signature.
-    pub made: Span,
+    pub key: KeyState,
     pub node: String,
     pub person: String,
     pub id: Hash,
@@ -202,34 +215,9 @@ pub struct Declared {
 }
 
 impl Declared {
-    pub(crate) fn of(declaration: Declaration, person: String, id: Hash, seal: Hash) -> Declared {
-        let Declaration { says, at, is_undated, node } = declaration;
-        let made = Span { earliest: at, latest: if is_undated { Span::NO_END } else { at } };
-        Declared { says, at, is_undated, made, node, person, id, seal }
-    }
-
-    /// A time that had passed when it was signed, and that its node can't make later.
-    pub fn not_before(&self) -> Timestamp {
-        self.at.min(self.made.earliest)
-    }
-}
-
-/// The times between which something happened.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Span {
-    pub earliest: Timestamp,
-    pub latest: Timestamp,
-}
-
-impl Span {
-    pub const NO_END: Timestamp = Timestamp::UNKNOWN;
-
-    pub fn at(time: Timestamp) -> Span {
-        Span { earliest: time, latest: time }
-    }
-
-    pub fn is_exact(&self) -> bool {
-        self.earliest == self.latest
+    pub(crate) fn of(signed: Declaration, person: String, id: Hash, seal: Hash) -> Declared {
+        let Declaration { says, at, is_undated, node } = signed;
+        Declared { says, at, is_undated, key: KeyState::Sound, node, person, id, seal }
     }
 }
 
@@ -239,37 +227,79 @@ pub struct Declarers {
     fleet: Hash,
     register: Arc<Register>,
     ended_keys: EndedKeys,
+    restored: Restored,
+}
+
+impl Ledger {
+    /// Who may sign a declaration. A fleet with no register has nobody.
+    pub fn declarers(&self) -> Option<Declarers> {
+        let (fleet, work) = (self.first_fleet(), self.work());
+        Some(Declarers {
+            crypto: Crypto::new(fleet),
+            fleet,
+            register: self.register()?.clone(),
+            ended_keys: work.ended_keys.clone(),
+            restored: work.restored.clone(),
+        })
+    }
 }
 
 impl Declarers {
-    pub(crate) fn new(fleet: Hash, register: Arc<Register>, ended_keys: EndedKeys) -> Declarers {
-        Declarers { crypto: Crypto::new(fleet), fleet, register, ended_keys }
-    }
-
     pub fn register(&self) -> &Arc<Register> {
         &self.register
     }
 
-    /// What a revoked key signed stops counting, since a thief can date it at will. What protects is the exception:
-    /// a search must not end because a phone was lost.
+    /// Whether a later ledger would judge every declaration alike.
+    pub fn are_those_of(&self, ledger: &Ledger) -> bool {
+        ledger.register().is_some_and(|it| Arc::ptr_eq(it, &self.register))
+            && ledger.work().restored == self.restored
+    }
+
+    /// For a declaration that is signed now. A key or a role in doubt signs only what protects.
     pub fn check(&self, signed: SignedDeclaration) -> Result<Declared, Refusal> {
-        let seal = Hash::of("signed declaration", &signed);
-        let SignedDeclaration { declaration, person, signature } = signed;
-        let (id, at) = (declaration.id(self.fleet), declaration.at);
-        let holds = |key| self.holds(&signature, key, id, &declaration);
-        let enrolled = self.register.person(&person).ok().filter(|it| it.name == person);
-        let is_signed = enrolled.and_then(|it| it.key.as_ref()).is_some_and(holds)
-            || declaration.says.protects()
-                && (self.ended_keys.of(&person, at, Edition::Rules8).into_iter())
-                    .any(|(key, ended)| at <= *ended && holds(key));
-        if !is_signed {
-            return Err(Refusal::BadSignature { person });
-        }
-        let is_a_supervisor = enrolled.is_some_and(|it| it.role >= Role::Supervisor);
-        if matches!(declaration.says, Says::EndOfRollCall { .. }) && !is_a_supervisor {
+        let SignedDeclaration { declaration, person, signature } = &signed;
+        let id = declaration.id(self.fleet);
+        let enrolled = self.register.person(person).ok().filter(|it| it.name == *person);
+        let holds = |it: &&Person| {
+            it.key.as_ref().is_some_and(|key| self.holds(signature, key, id, declaration))
+        };
+        let signer = enrolled
+            .filter(holds)
+            .ok_or_else(|| Refusal::BadSignature { person: person.clone() })?;
+        let is_an_end = matches!(declaration.says, Says::EndOfRollCall { .. });
+        if is_an_end && signer.role < Role::Supervisor {
             return Err(Refusal::NotSupervisor);
         }
-        Ok(Declared::of(declaration, person, id, seal))
+        let matters = |it: &Doubt| is_an_end || matches!(it, Doubt::Key { .. });
+        match Doubt::of(signer).find(|it| matters(it) && self.restored.doubts(it)) {
+            Some(it) if !declaration.says.protects() => {
+                Err(Refusal::InDoubt { what: it.in_words() })
+            }
+            _ => Ok(self.declared(signed, KeyState::Sound)),
+        }
+    }
+
+    /// For a declaration that some node has saved. Its date proves nothing, since a thief can choose that, and a node
+    /// in a cut can't know that a key has ended.
+    pub fn read(&self, signed: SignedDeclaration) -> Declared {
+        let SignedDeclaration { declaration, person, signature } = &signed;
+        let has_ended = || {
+            let id = declaration.id(self.fleet);
+            let ended = self.ended_keys.of(person, declaration.at, Edition::Rules8);
+            ended.into_iter().any(|(key, _)| self.holds(signature, key, id, declaration))
+        };
+        let key = match self.check(signed.clone()) {
+            Ok(sound) => return sound,
+            Err(Refusal::BadSignature { .. }) if !has_ended() => KeyState::Unknown,
+            Err(_) => KeyState::Ended,
+        };
+        self.declared(signed, key)
+    }
+
+    fn declared(&self, signed: SignedDeclaration, key: KeyState) -> Declared {
+        let (id, seal) =
+            (signed.declaration.id(self.fleet), Hash::of("signed declaration", &signed));
+        Declared { key, ..Declared::of(signed.declaration, signed.person, id, seal) }
     }
 
     /// A passkey counts only on the signing page, since a captured node's console could show other words.

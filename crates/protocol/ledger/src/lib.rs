@@ -48,8 +48,8 @@ pub use checkpoint::{Certificate, CertificateError, Checkpoint, Listing, PIECE_B
 pub use consent::{Consent, MalformedKey, PersonalKey, PersonalSignature, Signer};
 pub use decision::{Aboard, Decision, Enclosed, Override, Retracted};
 pub use declaration::{
-    Declaration, Declared, Declarers, Place, ROLL_CALLS_NAMED_MAX, SIGHTED_MAX, Says,
-    SignedDeclaration, Span, Topic,
+    Declaration, Declared, Declarers, KeyState, Place, ROLL_CALLS_NAMED_MAX, SIGHTED_MAX, Says,
+    SignedDeclaration, Topic,
 };
 pub use entry::{Boarding, Entry, Leaf, Scope};
 pub use isolation::{Basis, Isolation, PROVED_DEAD_MAX, ProvedDead};

@@ -113,7 +113,8 @@ impl Peaks {
     }
 }
 
-fn root_of(peaks: &[Hash]) -> Hash {
+/// From the hashes of [`Subtree::peaks`].
+pub fn root_of(peaks: &[Hash]) -> Hash {
     peaks.iter().copied().rev().reduce(|right, left| branch(left, right)).unwrap_or(Hash::ZERO)
 }
 

@@ -42,7 +42,7 @@ pub use replica::showing::{Showing, Unkept};
 pub use replica::{
     Chore, Client, Config, Output, Progress, Receipt, Recovered, Replica, STARTS_LISTED_MAX, Taken,
 };
-pub use shares::Shares;
+pub use shares::{DECLARER, Shares};
 pub use state::entry::Kind;
 pub use state::source::{Quality, Source};
 pub use state::urgent_snapshot::is_urgent;

@@ -7,6 +7,8 @@
 //! What is left shrinks as others come, which could stop a client that is already at work. So as much
 //! again as a client holds is set aside for it, as far as its share went when it took that. And a
 //! floor is set aside for every client that a node can have, so that no number of others leave it nothing.
+//!
+//! The node's own writer of what people sign has a reserve besides, so that no telemetry keeps out a roll call.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +20,10 @@ use crate::state::usage::{QUOTA, Usage};
 const CLIENTS_MAX: usize = 256;
 /// For all of them together it is an eighth of the room.
 const FLOOR: Usage = Usage { keys: 100, bytes: 8 << 10 };
+/// The name under which a node saves what people sign. No token can have it.
+pub const DECLARER: &str = "$declarations";
+/// About 5,000 sightings of one person each. One client that is alone still gets half of the room.
+const RESERVE: Usage = Usage { keys: 16_000, bytes: 4 << 20 };
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shares(BTreeMap<String, Share>);
@@ -78,7 +84,7 @@ impl Shares {
     }
 
     /// Half of what others neither hold nor are assured of, or what `client` was assured of. Of what
-    /// lies above the floors it gets no more than two thirds.
+    /// lies above the floors it gets no more than two thirds, and of what lies above the reserve too, four fifths.
     fn limit(&self, client: &str, change: Change, used: Usage) -> Usage {
         let (held, assured) = (self.after(client, change), self.of(client).assured);
         each(|of| {
@@ -89,7 +95,14 @@ impl Shares {
                     + floor * CLIENTS_MAX.saturating_sub(others.clone().count());
                 (of(QUOTA) + of(held)).saturating_sub(of(used) + set_aside)
             };
-            (left(0) / 2).min(left(of(FLOOR)) * 2 / 3).max(of(FLOOR)).max(of(assured))
+            let share = (left(0) / 2).min(left(of(FLOOR)) * 2 / 3);
+            if client == DECLARER {
+                return share.max(of(RESERVE)).max(of(assured));
+            }
+            let declared = self.of(DECLARER);
+            let reserve = of(RESERVE).saturating_sub(of(declared.held).max(of(declared.assured)));
+            let above_reserve = left(of(FLOOR)).saturating_sub(reserve);
+            share.min(above_reserve * 4 / 5).max(of(FLOOR)).max(of(assured))
         })
     }
 }
@@ -116,6 +129,22 @@ mod tests {
             used = next;
         }
         assert_eq!(used.bytes, QUOTA.bytes / 2);
+    }
+
+    #[test]
+    fn greedy_clients_leave_the_reserve_for_what_people_sign() {
+        let (mut shares, mut used) = (Shares::default(), Usage::default());
+        let change = Change { before: used, after: Usage { keys: 1, bytes: 4096 } };
+        for client in (0..CLIENTS_MAX).map(|it| it.to_string()).chain([DECLARER.into()]) {
+            while let next = each(|of| of(used) + of(change.after))
+                && next.bytes <= QUOTA.bytes
+                && shares.allow(&client, change, next)
+            {
+                shares.charge(&client, change, next);
+                used = next;
+            }
+        }
+        assert!(shares.of(DECLARER).held.bytes >= RESERVE.bytes, "{:?}", shares.of(DECLARER));
     }
 
     #[test]

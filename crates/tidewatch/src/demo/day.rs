@@ -100,7 +100,13 @@ const ROLL_CALL: &[Step] = &[
 ];
 
 const ALL_CLEAR: &[Step] = &[
-    Tell("The two counts join."),
+    Tell("Each roll call keeps its own count. A sighting that is signed now answers both."),
+    Await("v001", "muster", "lightning"),
+    Type("v001", "transfer sam eve --to v001 @sam"),
+    Await("v002", "muster", "by sam at v001"),
+    Type("v002", "transfer ada --crew C4 --to v002 @sue"),
+    Await("p001", "muster", "by sam at v001"),
+    Type("p001", "transfer bo cat cy --to ashore @cat"),
     Await("p001", "muster", "All 8"),
     Type("p001", "muster"),
     Type("p001", "roll-call end @cat"),

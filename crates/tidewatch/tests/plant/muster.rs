@@ -4,7 +4,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tidewatch_api_types::{DeclarationDraft, Record};
+use tidewatch_api_types::DeclarationDraft;
 use tidewatch_cli::keystore::Key;
 use tidewatch_cli::signing::Signer;
 use tidewatch_client::ClientError;
@@ -102,8 +102,19 @@ fn an_evacuation_with_a_dark_vessel_that_restarts_accounts_for_everyone_and_free
     shows(&fleet, P001, "Sightings made at v001 may be missing");
     assert!(shows(&fleet, P001, "3 of 7 are UNACCOUNTED FOR").contains("T042 3 3 2"));
 
-    // The counts join. The locks are still on, and their lock-offs show as expired, after a restart too.
+    // Each roll call keeps its count, until the vessel's is ended and its people are signed for again.
     fleet.sky().island().clear();
+    shows(&fleet, P001, "it has accounted for 2");
+    let both = shows(&fleet, V001, "it has accounted for 4");
+    assert!(both.contains("7 of 7 are UNACCOUNTED FOR"), "{both}");
+    let id = &both.split_once("by ada at v001 Its id is ").unwrap().1[..8];
+    fails(&fleet, V001, "roll-call end --only 12 @sam", "`only`");
+    fails(&fleet, V001, &format!("roll-call end --only {id} @sam"), "5 of 7 unaccounted for");
+    run(&fleet, V001, &format!("roll-call end --only {id} --anyway @sam"));
+    shows(&fleet, P001, "3 of 7 are UNACCOUNTED FOR");
+    run(&fleet, V001, "transfer ada bo --to v001 @sam");
+
+    // The locks are still on, and their lock-offs show as expired, after a restart too.
     shows(&fleet, P001, "1 of 7 are UNACCOUNTED FOR");
     let expired = || run(&fleet, P001, "muster").matches("lock-off of T042 EXPIRED").count() == 2;
     until("both lock-offs to show as expired", expired);
@@ -166,8 +177,11 @@ fn a_signed_sighting_counts_in_no_later_roll_call_at_no_other_node_and_not_once_
             .contains("Bo Lindqvist C3 v001 ada at p001")
     );
 
+    run(fleet, P001, "transfer bo --to v001 @ada");
+    shows(fleet, P002, "6 of 7 are UNACCOUNTED FOR");
     run(fleet, P001, "register revoke ada @cy");
-    shows(fleet, P002, "Bo Lindqvist C3 unknown");
+    let revoked = shows(fleet, P002, "UNACCOUNTED; signed with a key that has ended");
+    assert!(revoked.contains("7 of 7 are UNACCOUNTED FOR"), "{revoked}");
 }
 
 #[test]
@@ -185,14 +199,6 @@ fn a_roll_call_does_not_end_as_drafted_once_a_sighted_person_has_locked_on() {
     let signing = cat.sign_declaration(&draft.declaration, draft.fleet).unwrap();
     let end = json!({"declaration": draft.declaration, "signing": signing});
 
-    // A lock is dated by the agreed time, which trails by a few rounds and may be rounded to seconds.
-    let sighted = draft.declaration.at.after(Duration::from_secs(1));
-    until("the agreed time to pass the sighting", || {
-        let extended = run(fleet, P001, "extend C3 --due-in 60 @sam --json");
-        let record: Record =
-            serde_json::from_str(&extended[extended.find('{').unwrap()..]).unwrap();
-        record.agreed_time.is_some_and(|it| it > sighted.into())
-    });
     run(fleet, P001, "lock-on T042 @ada");
     assert!(run(fleet, P001, "muster --unaccounted").contains("Ada Okafor C3 T042"));
     let refusal = node.post::<Value>("/v1/declarations", &end).unwrap_err();

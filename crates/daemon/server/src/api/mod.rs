@@ -15,7 +15,6 @@ mod client_socket;
 mod connections;
 mod console;
 mod countersigning;
-mod datings;
 mod decisions;
 mod declarations;
 mod drafts;
@@ -102,7 +101,8 @@ pub struct Api {
     drafts: Arc<drafts::Drafts>,
     declarations: Arc<declarations::Declarations>,
     health: Arc<health::Health>,
-    trails: Arc<tokio::sync::Mutex<muster::Trails>>,
+    trails: Arc<muster::Reader>,
+    notes: Arc<muster::Notes>,
     late: Arc<late::Notes>,
     pages: paging::Pages,
     traffic: tokio::sync::watch::Sender<Traffic>,
@@ -146,13 +146,14 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
         declarations: Arc::default(),
         health: Arc::default(),
         trails: Arc::default(),
+        notes: Arc::default(),
         traffic: Default::default(),
         uplinks: config.uplinks().into(),
         start: rand::random(),
     };
     tokio::spawn(vitals::follow(api.clone()));
     tokio::spawn(paging::follow(api.clone()));
-    tokio::spawn(datings::publish(api.clone()));
+    tokio::spawn(muster::close_roll_calls(api.clone()));
     tokio::spawn(signing_origin::keep(api.clone()));
     tokio::spawn(traffic::govern(api.clone(), interests, config.monthly_gb));
     tokio::spawn(history::answer_questions(api.clone()));

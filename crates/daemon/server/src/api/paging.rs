@@ -184,15 +184,11 @@ async fn follow_acknowledgements(api: Api) {
 /// A node that did not know the time raised its alarm by its wall clock. No other node can tell which occurrence that was.
 fn acknowledge(annunciator: &mut Annunciator, own: &str, signed: &Declared) {
     let Declared { says: Says::Acknowledgement { alarm, .. }, node, .. } = signed else { return };
-    let it = Acknowledged {
-        by: signed.person.clone(),
-        at: signed.made.earliest.into(),
-        node: node.clone(),
-    };
+    let it = Acknowledged { by: signed.person.clone(), at: signed.at.into(), node: node.clone() };
     if node == own {
         annunciator.acknowledge_own(alarm, &it);
     }
-    if !signed.is_undated && signed.made.earliest == signed.at {
+    if !signed.is_undated {
         annunciator.acknowledge(alarm, it);
     }
 }

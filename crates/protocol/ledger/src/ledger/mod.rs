@@ -353,10 +353,8 @@ impl Ledger {
         self.work.owner_of(fingerprint)
     }
 
-    /// Who may sign a declaration. A fleet with no register has nobody.
-    pub fn declarers(&self) -> Option<crate::Declarers> {
-        let ended_keys = self.work.ended_keys.clone();
-        Some(crate::Declarers::new(self.first_fleet(), self.register()?.clone(), ended_keys))
+    pub(crate) fn work(&self) -> &Work {
+        &self.work
     }
 
     /// The keys that wait to be enrolled.

@@ -3,7 +3,7 @@
 use tidewatch_fleet::{Hash, Timestamp};
 use tidewatch_ledger::trial::{Phone, SIGNING_ORIGIN};
 use tidewatch_ledger::{
-    Act, Amendment, Declaration, Place, Refusal, Says, SignedDeclaration, words,
+    Act, Amendment, Declaration, KeyState, Place, Refusal, Says, SignedDeclaration, words,
 };
 
 use crate::fleet::{Fleet, MINUTE};
@@ -71,18 +71,25 @@ fn anyone_starts_a_roll_call_and_only_a_supervisor_ends_it() {
 }
 
 #[test]
-fn of_what_an_ended_key_declared_only_an_earlier_roll_call_or_taking_back_still_counts() {
+fn an_ended_key_signs_nothing_new_and_what_it_signed_is_read_as_ended_whatever_its_date() {
     let fleet = &mut with_phones();
     let before = fleet.ledger.agreed_time();
     let removal = Amendment { remove_people: vec!["sam".into()], ..Amendment::default() };
     fleet.enact(Act::Register(removal.into())).unwrap();
-    let counts = |says, at| check(fleet, signed(fleet, "sam", says, at)).is_ok();
-    let start = || Says::RollCall { reason: None, replaces: vec![] };
-    assert!(counts(start(), before));
-    assert!(!counts(start(), fleet.ledger.agreed_time().after(MINUTE)));
-    let taking_back =
-        Says::Sighting { people: vec!["bo".into()], place: Place::Unknown, answers: vec![] };
-    assert!(counts(taking_back, before));
-    assert!(!counts(sighting("bo", vec![]), before));
-    assert!(!counts(Says::EndOfRollCall { ends: vec![], unaccounted: 0 }, before));
+    let declarers = fleet.ledger.declarers().unwrap();
+    let all = [
+        Says::RollCall { reason: None, replaces: vec![] },
+        Says::Sighting { people: vec!["bo".into()], place: Place::Unknown, answers: vec![] },
+        sighting("bo", vec![]),
+        Says::EndOfRollCall { ends: vec![], unaccounted: 0 },
+    ];
+    for at in [before, fleet.ledger.agreed_time().after(MINUTE)] {
+        for says in all.clone() {
+            let by_sam = signed(fleet, "sam", says, at);
+            assert!(matches!(check(fleet, by_sam.clone()), Err(Refusal::BadSignature { .. })));
+            assert_eq!(declarers.read(by_sam.clone()).key, KeyState::Ended);
+            let forged = SignedDeclaration { person: "ada".into(), ..by_sam };
+            assert_eq!(declarers.read(forged).key, KeyState::Unknown);
+        }
+    }
 }

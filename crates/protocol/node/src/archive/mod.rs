@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, MemberId, Roster, Timestamp};
+use tidewatch_fleet::{Crypto, Epoch, Genesis, Hash, MemberId, MemberSet, Roster, Timestamp};
 use tidewatch_ledger::merkle::{Peaks, Subtree};
 use tidewatch_ledger::{
     Certificate, Decision, Entry, KeyHash, Proposal, Refusal, Request, Succession,
@@ -231,6 +231,22 @@ impl Archive {
         left
     }
 
+    /// The members that are known to have been out of the fleet when its order had reached `position`.
+    pub fn out_by(&self, position: u64) -> MemberSet {
+        let lost = self.founders.iter().filter(|&(id, _)| self.founders.active(id).is_none());
+        let mut out = MemberSet::from_iter(lost.map(|it| it.0));
+        for succession in &self.successions {
+            for (id, is_active) in succession.changed() {
+                if is_active {
+                    out.remove(id);
+                } else if succession.certificate.checkpoint.position <= position {
+                    out.insert(id);
+                }
+            }
+        }
+        out
+    }
+
     /// The time of the first entry held that is later than the founding. Agreed time stood still in the stall before a
     /// refounding, so nothing earlier shows how long that took.
     fn resumed(&self) -> Option<Timestamp> {
@@ -337,6 +353,13 @@ impl Archive {
         if self.wanted.len() < WANTS_MAX {
             self.wanted.insert(positions);
         }
+    }
+
+    /// The order's hash when it had `size` entries.
+    pub fn root_at(&self, size: u64) -> Option<Hash> {
+        let peaks = (size <= self.order.size()).then(|| Subtree::peaks(size))?;
+        let peaks: Vec<_> = peaks.map(|it| self.hash_of(it)).collect::<Option<_>>()?;
+        Some(tidewatch_ledger::merkle::root_of(&peaks))
     }
 
     fn hash_of(&self, subtree: Subtree) -> Option<Hash> {

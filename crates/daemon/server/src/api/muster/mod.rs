@@ -1,33 +1,34 @@
-//! Where everyone is: sightings and roll calls, which are declarations, beside the locks and dispatches of the order.
-//!
-//! Nothing here is read by a rule, by `safe_to_board` or by a permit. A sighting takes no lock off.
+//! The muster's requests. `tidewatch_muster` has the rules, and this gathers what they are given.
 
-mod count;
-mod roll_call;
-#[cfg(test)]
-mod tests;
+mod closing;
+mod notes;
+mod rows;
 mod trails;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use tidewatch_api_types::{
-    DeclarationDraft, EndOfRollCall, LockOff, LockOffState, Muster, MusterFilter, Mustered, Place,
-    PlaceKind, RollCalls, StartOfRollCall, Transfer,
+    DeclarationDraft, EndOfRollCall, EvidenceKind, Muster, MusterFilter, Mustered, Place,
+    PlaceKind, RollCall, RollCalls, StartOfRollCall, Transfer,
 };
-use tidewatch_fleet::{Now, Roster, Timestamp};
+use tidewatch_fleet::{Hash, MemberSet, RULES_WITHOUT_0_3_0, Roster};
 use tidewatch_ledger::{
-    self as ledger, Decision, Declared, REASON_BYTES_MAX, Refusal, Register, SIGHTED_MAX, Says,
-    Topic, canonical,
+    self as ledger, REASON_BYTES_MAX, ROLL_CALLS_NAMED_MAX, Refusal, Register, SIGHTED_MAX, Says,
+    Topic, is_same_name,
 };
+use tidewatch_muster::{Known, Mark, OpenRollCall, Work};
 use tidewatch_node::Node;
+use tidewatch_observed::Need;
 
-use self::count::{Known, LockOn, Work};
-use self::roll_call::UnderWay;
-pub(super) use self::trails::Trails;
+pub(super) use self::closing::close_roll_calls;
+pub(super) use self::notes::Notes;
+use self::rows::Vessels;
+pub(super) use self::trails::Reader;
 use super::access::Proposer;
 use super::drafts::carries_signatures;
 use super::extract::{Json, Query};
@@ -36,35 +37,10 @@ use super::observed::{aside, names};
 use super::register::{explain, nearest};
 use super::{Api, Problem};
 
-impl Work {
-    fn of(node: &Node, now: Now) -> Work {
-        let mut work = Work::default();
-        for lockout in node.ledger().lockouts() {
-            let turbine = &lockout.turbine;
-            let locks = lockout.locks.iter().map(|it| (&it.person, it.id, it.since));
-            let held =
-                lockout.holds.iter().filter_map(|it| Some((it.person()?, it.id, lockout.since)));
-            for (person, id, since) in locks.chain(held) {
-                let lock = LockOn { id, turbine: turbine.clone(), since };
-                work.locks.entry(person.clone()).or_default().push(lock);
-            }
-            let sent = lockout.dispatch.as_ref();
-            work.dispatches
-                .extend(sent.map(|it| (canonical(&it.crew), (turbine.clone(), it.since))));
-        }
-        for proposal in node.pending() {
-            let Decision::LockOff { lock } = proposal.decision() else { continue };
-            let is_out_of_time =
-                proposal.expires_at().is_some_and(|it| it < node.time_reached(now));
-            let state =
-                if is_out_of_time { LockOffState::OutOfTime } else { LockOffState::Pending };
-            let tried = LockOff { state, asked: proposal.made().into() };
-            let last = work.pending_lock_offs.entry(*lock).or_insert(tried);
-            *last = std::cmp::max_by_key(*last, tried, |it| it.asked);
-        }
-        work
-    }
-}
+/// Shorter ids of roll calls are too easily mistyped.
+const ID_DIGITS_MIN: usize = 8;
+/// A roll call can be ended in a stall too.
+const PROOF_WAIT: Duration = Duration::from_secs(3);
 
 fn register_of(node: &Node) -> Result<Arc<Register>, Problem> {
     node.ledger().register().cloned().ok_or_else(|| explain(Refusal::NoRegister, None))
@@ -107,11 +83,16 @@ fn picks(filter: &MusterFilter, place: Option<&Place>, person: &Mustered) -> boo
         let has_left_it =
             person.place.kind == PlaceKind::LeftTurbine && person.place.name == place.name;
         let has_a_lock = person.locks.iter().any(|it| Some(&it.turbine) == place.name.as_ref());
-        person.place == *place || is_a_turbine && (has_left_it || has_a_lock)
+        let was_sent = person
+            .disagrees
+            .iter()
+            .any(|it| it.kind == EvidenceKind::Dispatch && it.place == *place);
+        person.place == *place || is_a_turbine && (has_left_it || has_a_lock || was_sent)
     };
     let has = |part: &String| {
         let texts = [&person.person, &person.full_name, &person.place.to_string()];
         texts.into_iter().chain(&person.crew).any(|it| it.to_lowercase().contains(part))
+            || person.place.name.iter().chain(&person.crew).any(|it| is_same_name(it, part))
     };
     place.is_none_or(is_there)
         && filter.find.as_ref().is_none_or(has)
@@ -119,39 +100,114 @@ fn picks(filter: &MusterFilter, place: Option<&Place>, person: &Mustered) -> boo
 }
 
 impl Api {
-    async fn roll_calls(&self) -> Result<UnderWay, Problem> {
-        Ok(UnderWay::among(&self.declared(Topic::RollCalls).await?.all))
-    }
-
-    /// The sightings that their nodes may delete.
-    pub(super) async fn outdated_sightings(
+    /// The members whose declarations this node may lack, and whether it has caught up since its start. Ask before
+    /// the declarations are read, so that it vouches for them.
+    async fn unheard(
         &self,
-        sightings: Vec<Arc<Declared>>,
-        now: Timestamp,
-    ) -> Result<Vec<Declared>, Problem> {
-        let roll_calls = self.roll_calls().await?;
-        aside(move || count::outdated(&sightings, &roll_calls, now).cloned().collect()).await
+        staleness: Staleness,
+        need: Need,
+    ) -> Result<(MemberSet, bool), Problem> {
+        let lacking = self.lacking(staleness, "", need).await?;
+        Ok((lacking, self.node.telemetry().glance().progress.has_caught_up))
     }
 
-    /// The totals alone, in any state of the node.
-    async fn headcount(&self) -> Result<Muster, Problem> {
-        let filter = MusterFilter { limit: Some(0), ..MusterFilter::default() };
-        self.muster(filter, Staleness { stale: true }, |it| it).await
-    }
-
-    /// Refuses the end of a roll call if more people are unaccounted for now than its signer was told.
-    pub(super) async fn recount_before_ending(&self, says: &Says) -> Result<(), Problem> {
-        let Says::EndOfRollCall { ends, unaccounted: signed_for } = says else { return Ok(()) };
-        let Muster { roll_calls, unaccounted, total, .. } = self.headcount().await?;
-        let unaccounted = unaccounted.unwrap_or_default();
-        if unaccounted <= *signed_for || roll_calls.iter().all(|it| !ends.contains(&it.id)) {
-            return Ok(());
+    /// The members that have left the fleet since any of these began. What they saved in a cut will never arrive.
+    async fn gone_since(
+        &self,
+        open: &[OpenRollCall],
+        (roster, mark): (&Roster, Mark),
+    ) -> Result<MemberSet, Problem> {
+        let gone = MemberSet::from_iter(
+            roster.iter().map(|it| it.0).filter(|&id| roster.active(id).is_none()),
+        );
+        let began = open.iter().map(|it| match it.start.seen() {
+            Some(seen) => (seen.mark.fleet == mark.fleet).then_some(seen.mark.position),
+            None => Some(0),
+        });
+        match began.min().filter(|_| !gone.is_empty()) {
+            None => Ok(MemberSet::new()),
+            // It began before a refounding.
+            Some(None) => Ok(gone),
+            Some(Some(position)) => {
+                let before = self.node.archive(move |it| it.out_by(position)).await?;
+                Ok(gone.iter().filter(|&id| !before.contains(id)).collect())
+            }
         }
-        Err(people_unaccounted(
-            unaccounted,
-            total,
-            "That is more than when its end was drafted, so it goes on",
-        ))
+    }
+
+    /// Every row, in any state of the node. A live node first fetches any lock that is final elsewhere.
+    async fn headcount(&self) -> Result<Muster, Problem> {
+        let _ = tokio::time::timeout(PROOF_WAIT, self.prove_latest()).await;
+        self.muster(MusterFilter::default(), Staleness { stale: true }, |it| it).await
+    }
+
+    /// Refuses a declaration that no draft would have said, and the end of a roll call if more people are unaccounted
+    /// for now than its signer was told.
+    pub(super) async fn vet_for_the_muster(&self, says: &Says) -> Result<(), Problem> {
+        match says {
+            Says::Acknowledgement { .. } => Ok(()),
+            Says::RollCall { reason, .. } => vet_reason(reason.as_deref()),
+            Says::Sighting { people, place, .. } => {
+                let to = match place {
+                    ledger::Place::Turbine(name) | ledger::Place::Member(name) => name.clone(),
+                    ledger::Place::Ashore | ledger::Place::Unknown => "unknown".into(),
+                };
+                let (listed, _) = self.resolve(Transfer { people: people.clone(), to }).await?;
+                let detail = "`declaration.says` does not name its people as the register does";
+                if listed == *people { Ok(()) } else { Err(Problem::invalid(detail)) }
+            }
+            Says::EndOfRollCall { ends, unaccounted: signed_for } => {
+                let Muster { roll_calls, total, people, .. } = self.headcount().await?;
+                let open = Vec::from_iter(
+                    roll_calls.iter().map(|it| it.id).filter(|it| ends.contains(it)),
+                );
+                let unaccounted = rows::missing_from(&open, &people);
+                let advice = "That is more than when its end was drafted, so it goes on";
+                if unaccounted > *signed_for {
+                    return Err(people_unaccounted(unaccounted, total, advice));
+                }
+                Ok(())
+            }
+        }
+    }
+
+    /// The people and the place, as the register spells them.
+    async fn resolve(
+        &self,
+        Transfer { people: given, to }: Transfer,
+    ) -> Result<(Vec<String>, ledger::Place), Problem> {
+        if !(1..=SIGHTED_MAX).contains(&given.len()) {
+            let count = given.len();
+            return Err(Problem::invalid(format!(
+                "`people` takes 1 to {SIGHTED_MAX} names, and has {count}"
+            )));
+        }
+        let asked = given.clone();
+        let look = self.node.with(move |node, _, _| {
+            let register = register_of(node)?;
+            // A lock can stand for somebody whom the register lacks.
+            let has_strangers = asked.iter().any(|it| register.person(it).is_err());
+            let work = if has_strangers { Work::of(node.ledger()) } else { Work::default() };
+            Ok::<_, Problem>((register, node.ledger().roster().clone(), work))
+        });
+        let (register, roster, work) = look.await??;
+        aside(move || {
+            let mut people = Vec::new();
+            for (index, name) in given.iter().enumerate() {
+                let name = match register.person(name) {
+                    Ok(person) => &person.name,
+                    Err(_) if work.locks.contains_key(name) => name,
+                    Err(unknown) => {
+                        let problem = explain(unknown, Some(&register));
+                        let detail = format!("`people[{index}]`: {}", problem.detail);
+                        return Err(Problem { detail, ..problem });
+                    }
+                };
+                people.extend(Some(name.clone()).filter(|it| !people.contains(it)));
+            }
+            Ok((people, place_named("to", &to, &register, &roster)?))
+        })
+        .await?
     }
 
     /// `then` runs on the thread that has counted, since printing thousands of rows takes as long.
@@ -161,53 +217,62 @@ impl Api {
         staleness: Staleness,
         then: impl FnOnce(Muster) -> T + Send + 'static,
     ) -> Result<T, Problem> {
-        let look = self.read(Tense::Past, staleness, |node, status, now| {
-            let roster = node.ledger().roster().clone();
-            let is_live = status.state == tidewatch_node::State::Live;
-            let standing = (is_live, status.position, node.fleet_time(now));
-            Ok((register_of(node)?, roster, Work::of(node, now), standing))
+        // Commands always ask with `stale`, and a live node should not name every quiet member for want of a moment.
+        let look = self.read(Tense::Past, staleness, |_, status, _| {
+            Ok(Staleness { stale: status.state != tidewatch_node::State::Live })
         });
-        let (register, roster, work, (is_live, position, time)) = look.await?;
-        let place = filter
-            .place
-            .as_ref()
-            .map(|it| place_named("place", it, &register, &roster))
-            .transpose()?;
-        filter.find = filter.find.map(|it| it.trim().to_lowercase());
-
-        // Before the declarations are read, so that it vouches for them.
-        let lacking = self.lacking(staleness, "", tidewatch_observed::Need::RecentUrgent).await?;
-        let glance = self.node.telemetry().glance();
-        let (roll_calls, sightings) =
-            (self.roll_calls().await?, self.declared(Topic::Sightings).await?);
-        if filter.unaccounted && roll_calls.newest().is_none() {
+        let (lacking, has_caught_up) = self.unheard(look.await?, Need::RecentUrgent).await?;
+        let (started, sightings) =
+            (self.declared(Topic::RollCalls).await?, self.declared(Topic::Sightings).await?);
+        let roll_calls = started.roll_calls();
+        if filter.unaccounted && roll_calls.open.is_empty() {
             return Err(no_roll_call());
         }
-        let mut trails = self.trails.clone().lock_owned().await;
-        trails.read_up_to(self, position).await?;
-        let unheard = names(&roster, &lacking).into_iter().chain(sightings.unread);
-        let unheard = Vec::from_iter(BTreeSet::from_iter(unheard));
-        let current = is_live && glance.progress.has_caught_up && trails.is_whole();
+
+        // Held from here, so that the trails reach exactly as far as the ledger that is read next.
+        let mut trails = self.trails.trails.clone().lock_owned().await;
+        let look = self.read(Tense::Past, staleness, |node, status, now| {
+            let (ledger, is_live) = (node.ledger(), status.state == tidewatch_node::State::Live);
+            let grants = (Work::of(ledger), rows::pending_lock_offs(node, now));
+            let standing = (is_live, Mark::of(ledger), node.fleet_time(now));
+            Ok((register_of(node)?, ledger.roster().clone(), grants, standing))
+        });
+        let (register, roster, (work, lock_offs), (is_live, mark, time)) = look.await?;
+        let place = filter.place.as_ref().map(|it| place_named("place", it, &register, &roster));
+        let place = place.transpose()?;
+        filter.find = filter.find.map(|it| it.trim().to_lowercase());
+
+        let gone = self.gone_since(&roll_calls.open, (&roster, mark)).await?;
+        let unheard = names(&roster, &lacking.union(&gone)).into_iter();
+        let unheard = BTreeSet::from_iter(unheard.chain(started.unread).chain(sightings.unread));
+        let (has_old_nodes, now) = (roster.rules <= RULES_WITHOUT_0_3_0, sightings.now);
+        let facts =
+            Facts { register, work, sightings: sightings.all, roll_calls, has_old_nodes, now };
+        trails.reach(mark);
+        let marks = facts.with(&trails).marks();
+        let has_hashes = self.look_up_hashes(&mut trails, marks).await?;
+        let need = trails::Need { answered: facts.with(&trails).first_answered(), now };
+        let has_order = self.read_order(&mut trails, need).await?;
         aside(move || {
-            let (trails, sightings) = (&trails.by_person, &sightings.all);
-            let known =
-                Known { roster: &roster, work: &work, trails, sightings, roll_calls: &roll_calls };
-            let mut people = known.everyone(&register);
-            let (total, places) = (people.len(), count::headcounts(&people));
-            let unaccounted =
-                roll_calls.newest().map(|_| places.iter().map(|it| it.unaccounted).sum());
-            let is_a_vessel = |name: &str| {
-                roster.members.iter().any(|it| it.name == name && it.address.is_none())
+            let vessels = Vessels::of(&roster);
+            let mut people = rows::everyone(&facts.with(&trails), &vessels, &lock_offs);
+            drop(trails);
+            let (total, places) = (people.len(), rows::headcounts(&people));
+            let listed = |it: &OpenRollCall| RollCall {
+                unaccounted: Some(rows::missing_from(&[it.start.id], &people)),
+                ..rows::roll_call(it)
             };
-            let place = place.map(|it| count::place_of(&it, is_a_vessel));
+            let roll_calls = Vec::from_iter(facts.roll_calls.open.iter().map(listed));
+            let unaccounted =
+                roll_calls.first().map(|_| places.iter().map(|it| it.unaccounted).sum());
+            let place = place.map(|it| vessels.place(&it));
             people.retain(|it| picks(&filter, place.as_ref(), it));
             let more = people.len().saturating_sub(filter.limit.unwrap_or(usize::MAX));
             people.truncate(people.len() - more);
-            let (time, roll_calls) = (time.into(), roll_calls.listed());
             then(Muster {
-                current,
-                time,
-                unheard,
+                current: is_live && has_caught_up && has_hashes && has_order,
+                time: time.into(),
+                unheard: unheard.into_iter().collect(),
                 roll_calls,
                 total,
                 unaccounted,
@@ -218,6 +283,31 @@ impl Api {
         })
         .await
     }
+}
+
+/// All of [`Known`] but the trails.
+struct Facts {
+    register: Arc<Register>,
+    work: Work,
+    sightings: Vec<Arc<tidewatch_muster::Saved>>,
+    roll_calls: tidewatch_muster::RollCalls,
+    has_old_nodes: bool,
+    now: tidewatch_fleet::Timestamp,
+}
+
+impl Facts {
+    fn with<'a>(&'a self, trails: &'a tidewatch_muster::Trails) -> Known<'a> {
+        let Facts { register, work, sightings, roll_calls, .. } = self;
+        let (has_old_nodes, now) = (self.has_old_nodes, self.now);
+        Known { register, work, trails, sightings, roll_calls, has_old_nodes, now }
+    }
+}
+
+fn vet_reason(reason: Option<&str>) -> Result<(), Problem> {
+    if reason.is_some_and(|it| it.len() > REASON_BYTES_MAX) {
+        return Err(Problem::invalid(format!("`reason` is longer than {REASON_BYTES_MAX} bytes")));
+    }
+    Ok(())
 }
 
 fn people_unaccounted(unaccounted: usize, total: usize, advice: &str) -> Problem {
@@ -257,9 +347,26 @@ pub async fn roll_calls(
     State(api): State<Api>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<RollCalls>, Problem> {
-    api.admit(Tense::Past, staleness).await?;
-    let declared = api.declared_at_a_glance(Topic::RollCalls).await?;
-    Ok(Json(RollCalls { roll_calls: UnderWay::among(&declared.all).listed() }))
+    let look = api.read(Tense::Past, staleness, |node, status, _| {
+        let is_live = status.state == tidewatch_node::State::Live;
+        Ok((is_live, node.ledger().roster().clone(), Mark::of(node.ledger())))
+    });
+    let (is_live, roster, mark) = look.await?;
+    let (lacking, has_caught_up) = api.unheard(staleness, Need::Values).await?;
+    if !has_caught_up && !staleness.stale {
+        let detail = "this node has started, and is still fetching what the others have signed";
+        return Err(Problem::unavailable("not_current", detail));
+    }
+    let found = api.declared_at_a_glance(Topic::RollCalls).await?;
+    let open = found.roll_calls().open;
+    let gone = api.gone_since(&open, (&roster, mark)).await?;
+    let unheard =
+        BTreeSet::from_iter(names(&roster, &lacking.union(&gone)).into_iter().chain(found.unread));
+    Ok(Json(RollCalls {
+        roll_calls: open.iter().map(rows::roll_call).collect(),
+        current: is_live && has_caught_up,
+        unheard: unheard.into_iter().collect(),
+    }))
 }
 
 /// Draft a sighting of people at a place. Anyone in the register may sign it, with `POST /v1/declarations`.
@@ -272,39 +379,16 @@ pub async fn roll_calls(
 pub async fn transfer(
     State(api): State<Api>,
     Proposer(bearer): Proposer,
-    Json(Transfer { people: given, to }): Json<Transfer>,
+    Json(transfer): Json<Transfer>,
 ) -> Result<Json<DeclarationDraft>, Problem> {
     carries_signatures(&bearer)?;
-    if !(1..=SIGHTED_MAX).contains(&given.len()) {
-        let count = given.len();
-        return Err(Problem::invalid(format!(
-            "`people` takes 1 to {SIGHTED_MAX} names, and has {count}"
-        )));
-    }
-    let look = api
-        .node
-        .with(|node, _, _| Ok::<_, Problem>((register_of(node)?, node.ledger().roster().clone())));
-    let (register, roster) = look.await??;
-    let resolve = move || {
-        let mut people = Vec::new();
-        for (index, name) in given.iter().enumerate() {
-            let person = register.person(name).map_err(|unknown| {
-                let problem = explain(unknown, Some(&register));
-                Problem { detail: format!("`people[{index}]`: {}", problem.detail), ..problem }
-            })?;
-            people.extend(Some(person.name.clone()).filter(|it| !people.contains(it)));
-        }
-        Ok::<_, Problem>((people, place_named("to", &to, &register, &roster)?))
-    };
-    let (people, place) = aside(resolve).await??;
-    let follows = count::last_sighted(&api.declared(Topic::Sightings).await?.all, &people);
-    let answers = api.roll_calls().await?.seals();
-    api.draft_declaration(Says::Sighting { people, place, answers }, follows).await
+    let (people, place) = api.resolve(transfer).await?;
+    api.draft_sighting(people, place).await
 }
 
 /// Draft the start of a roll call. Anyone in the register may sign it, with `POST /v1/declarations`.
 ///
-/// Everyone is then unaccounted for until a sighting answers it. It lapses after seven days.
+/// Everyone is then unaccounted for until a sighting answers it. It stays open until a supervisor ends it.
 #[utoipa::path(
     post, path = "/v1/roll-calls", tag = "muster", request_body = StartOfRollCall,
     responses((status = OK, body = DeclarationDraft)),
@@ -315,21 +399,22 @@ pub async fn start_roll_call(
     Json(StartOfRollCall { reason, again }): Json<StartOfRollCall>,
 ) -> Result<Json<DeclarationDraft>, Problem> {
     carries_signatures(&bearer)?;
-    if reason.as_ref().is_some_and(|it| it.len() > REASON_BYTES_MAX) {
-        return Err(Problem::invalid(format!("`reason` is longer than {REASON_BYTES_MAX} bytes")));
-    }
-    let under_way = api.roll_calls().await?;
-    if let Some(Declared { person, node, .. }) = under_way.newest().filter(|_| !again) {
+    vet_reason(reason.as_deref())?;
+    let open = api.declared(Topic::RollCalls).await?.roll_calls().open;
+    if let Some(OpenRollCall { start, .. }) = open.iter().find(|it| !again && !it.is_reopened) {
+        let (person, node, at) =
+            (&start.person, &start.node, tidewatch_api_types::Time::from(start.at).0);
         let detail = format!(
-            "{person} has started a roll call at {node}, and it is under way. To count afresh from nobody, ask with `again`"
+            "{person} has started a roll call at {node}, and it has been under way since {at:.0}. To count afresh from nobody, ask with `again`"
         );
         return Err(Problem::new(StatusCode::CONFLICT, "roll_call_under_way", detail));
     }
-    let follows = under_way.last_date();
-    api.draft_declaration(Says::RollCall { reason, replaces: under_way.ids() }, follows).await
+    let replaced = open.iter().map(|it| &it.start).filter(|_| again).take(ROLL_CALLS_NAMED_MAX);
+    let (replaces, dates): (_, Vec<_>) = replaced.map(|it| (it.id, it.at)).unzip();
+    api.draft_declaration(Says::RollCall { reason, replaces }, dates).await
 }
 
-/// Draft the end of the roll calls that are under way. A supervisor signs it, with `POST /v1/declarations`.
+/// Draft the end of the roll calls that are under way, or of one. A supervisor signs it, with `POST /v1/declarations`.
 #[utoipa::path(
     post, path = "/v1/roll-calls/end", tag = "muster", request_body = EndOfRollCall,
     responses((status = OK, body = DeclarationDraft)),
@@ -337,15 +422,26 @@ pub async fn start_roll_call(
 pub async fn end_roll_call(
     State(api): State<Api>,
     Proposer(bearer): Proposer,
-    Json(EndOfRollCall { anyway }): Json<EndOfRollCall>,
+    Json(EndOfRollCall { anyway, only }): Json<EndOfRollCall>,
 ) -> Result<Json<DeclarationDraft>, Problem> {
     carries_signatures(&bearer)?;
     let counted = api.headcount().await?;
-    let unaccounted = counted.unaccounted.ok_or_else(no_roll_call)?;
+    let open = counted.roll_calls.iter().map(|it| it.id);
+    let is_meant = |id: &Hash| {
+        only.as_ref().is_none_or(|it| it.len() >= ID_DIGITS_MIN && id.to_string().starts_with(it))
+    };
+    // The oldest go first, so that no drill is left to stand for a later emergency.
+    let ends = Vec::from_iter(open.rev().filter(is_meant).take(ROLL_CALLS_NAMED_MAX));
+    if ends.is_empty() {
+        let detail = format!(
+            "`only` is not {ID_DIGITS_MIN} or more digits of the id of a roll call that is under way"
+        );
+        return Err(only.map_or_else(no_roll_call, |_| Problem { detail, ..no_roll_call() }));
+    }
+    let unaccounted = rows::missing_from(&ends, &counted.people);
     if unaccounted > 0 && !anyway {
         let advice = "To end it all the same, ask with `anyway`";
         return Err(people_unaccounted(unaccounted, counted.total, advice));
     }
-    let ends = counted.roll_calls.iter().map(|it| it.id).collect();
     api.draft_declaration(Says::EndOfRollCall { ends, unaccounted }, None).await
 }

@@ -38,14 +38,32 @@ let turns = 0;
 
 const filter = () => ({ limit: PEOPLE_SHOWN, ...(find.value.trim() && { find: find.value.trim() }), ...(place && { place }) });
 
+const keyOf = (/** @type {Answer} */ it) => it.place.name ?? it.place.kind;
+
+/**
+ * A tick from before a roll call began must not be signed as an answer to it.
+ * @param {Answer[]} open
+ */
+function noteRollCalls(open) {
+  if (open.some(({ id }) => !rollCalls.some((it) => it.id === id))) ticked.clear();
+  rollCalls = open;
+}
+
+/** @returns {Promise<void>} */
 export async function refreshMuster() {
   if (!register()) return;
-  if (!isShown("muster")) return void (rollCalls = (await read("roll-calls")).roll_calls);
+  if (!isShown("muster")) return void noteRollCalls((await read("roll-calls")).roll_calls);
   const turn = ++turns;
   try {
     const answer = await read("muster", filter(), ANSWER_MS_MAX);
     if (turn !== turns) return;
-    [muster, rollCalls, answered, problem] = [answer, answer.roll_calls, moment(), ""];
+    // Its tile has gone, so nothing would show that the list is narrowed.
+    if (place && !answer.places.some((/** @type {Answer} */ it) => keyOf(it) === place)) {
+      place = "";
+      return await refreshMuster();
+    }
+    noteRollCalls(answer.roll_calls);
+    [muster, answered, problem] = [answer, moment(), ""];
   } catch (error) {
     problem = complaint(error);
     throw error;
@@ -57,9 +75,17 @@ const refreshNow = () => void refreshMuster().then(draw, console.info);
 /** @param {() => void} redraw */
 export function startMuster(redraw) {
   draw = redraw;
-  find.oninput = refreshNow;
+  // A search looks everywhere.
+  find.oninput = () => {
+    place = "";
+    refreshNow();
+  };
   const on = (/** @type {string} */ id, /** @type {() => void} */ work) => void (/** @type {HTMLElement} */ (byId(id)).onclick = work);
   on("roll-call", () => openTab("muster"));
+  on("muster-everyone", () => {
+    place = find.value = "";
+    refreshNow();
+  });
   on("muster-seen", () => sight([...ticked]));
   on("muster-all", () => {
     const wasEmpty = ticked.size === 0;
@@ -79,9 +105,12 @@ export function startMuster(redraw) {
   });
   on("end-roll-call", () => declare({
     title: "End the roll call?",
-    fields: muster?.unaccounted ? [{ name: "anyway", label: "End it, though people are unaccounted for", type: "checkbox" }] : [],
+    fields: [
+      ...(rollCalls.length > 1 ? [{ name: "only", label: "Which", optional: true, options: [["", "All of them"], ...rollCalls.map((it) => [it.id, startOf(it)])] }] : []),
+      ...(muster?.unaccounted ? [{ name: "anyway", label: "End it, though people are unaccounted for", type: "checkbox" }] : []),
+    ],
     path: "roll-calls/end",
-    body: ({ anyway }) => ({ anyway }),
+    body: ({ anyway, only }) => ({ anyway, only: only || undefined }),
     saved: refreshNow,
   }));
 }
@@ -110,12 +139,24 @@ export function sight(people) {
 /** @param {Place} place */
 const nameOf = ({ kind, name }) => (kind === "left_turbine" ? `Left ${name}` : name ?? (kind === "ashore" ? "Ashore" : "Unknown"));
 
+/** @param {Answer} rollCall */
+const startOf = ({ by, node, started, reason }) => `${by} at ${node}, ${clock(started, now())}${reason ? `: ${reason}` : ""}`;
+
+/** @param {Answer} muster */
+function remarksOn({ roll_calls: open, total }) {
+  const counts = open.map((/** @type {Answer} */ it) => `${startOf(it)}, has accounted for ${total - it.unaccounted}`);
+  const reopened = open.filter((/** @type {Answer} */ it) => it.reopened);
+  return [
+    open.length > 1 && `Each roll call keeps its own count. That of ${counts.join(". That of ")}. A sighting that is signed now answers them all.`,
+    ...reopened.map((/** @type {Answer} */ it) => `The end of the roll call of ${startOf(it)} no longer counts, since its signer's key or role has changed. End it again.`),
+  ];
+}
+
 /** @param {{ current: boolean }} trusted */
 export function showMuster(trusted) {
   offerTab("muster", Boolean(register()) && {});
   show("roll-call", rollCalls.length > 0);
-  const started = rollCalls.map(({ by, node, started: at, reason }) => `${by} at ${node}, ${clock(at, now())}${reason ? `: ${reason}` : ""}`);
-  setText("roll-call", `Roll call. Started by ${started.join(", and by ")}`);
+  setText("roll-call", `Roll call. Started by ${rollCalls.map(startOf).join(", and by ")}`);
   if (!isShown("muster")) return;
 
   const isCurrent = trusted.current && muster?.current && msSince(answered) <= 2 * LEASE_MS;
@@ -126,12 +167,15 @@ export function showMuster(trusted) {
     !muster && !problem && "Counting…",
     muster && !isCurrent && "This view is not current. Anyone may have moved since.",
     muster?.unheard.length > 0 && `Sightings made at ${someOf(muster?.unheard)} may be missing.`,
+    ...(muster ? remarksOn(muster) : []),
   ]);
   show("end-roll-call", rollCalls.length > 0);
   setText("start-roll-call", rollCalls.length > 0 ? "Start again…" : "Start a roll call…");
   setText("muster-seen", ticked.size > 0 ? `I see these ${ticked.size}…` : "I see these…");
   // Nobody sees the first hundred of a whole fleet.
   show("muster-all", ticked.size > 0 || place || find.value.trim());
+  show("muster-everyone", place || find.value.trim());
+  setText("muster-everyone", place ? `Only ${place}. Show everyone` : "Show everyone");
   setText("muster-all", ticked.size > 0 ? "Untick all" : "Tick all");
   /** @type {HTMLButtonElement} */ (byId("muster-seen")).disabled = ticked.size === 0;
   if (muster) showLists(muster);
@@ -152,16 +196,17 @@ function showLists({ places, people, more, unheard }) {
   // Vessels and the shore gather people from everywhere, so no long list of turbines may push them off the screen.
   const rank = (/** @type {Answer} */ it) => Number(!it.place.kind.includes("turbine")) * 2 + Number(it.unaccounted > 0);
   const ranked = places.toSorted((/** @type {Answer} */ a, /** @type {Answer} */ b) => rank(b) - rank(a));
-  const key = (/** @type {Answer} */ it) => it.place.name ?? it.place.kind;
   showRows("muster-places", [
     ...ranked.slice(0, PLACES_SHOWN).map((/** @type {Answer} */ it) =>
-      ({ ...it, key: key(it), isChosen: key(it) === place, isUnheard: unheard.includes(it.place.name) })),
+      ({ ...it, key: keyOf(it), isChosen: keyOf(it) === place, isUnheard: unheard.includes(it.place.name) })),
     places.length > PLACES_SHOWN && `${count(places.length - PLACES_SHOWN, "more place")}. Type a name to find its people.`,
   ], placeTile);
+  const unlisted = [...ticked].filter((name) => !people.some((/** @type {Answer} */ it) => it.person === name));
   showRows("muster-people", [
     ...people.map((/** @type {Answer} */ it) => ({ ...it, age: it.source && ago(now() - Date.parse(it.source.time)), isTicked: ticked.has(it.person) })),
     more > 0 && `${more} more. Choose a place, or type a name or a crew.`,
-    people.length === 0 && "Nobody matches.",
+    people.length === 0 && `Nobody${place && ` at ${place}`} matches.`,
+    unlisted.length > 0 && `Also ticked: ${unlisted.join(", ")}.`,
   ], personRow);
 }
 
@@ -183,7 +228,7 @@ function placeTile({ place: where, key, people, unaccounted, locks, isChosen, is
 const sourceOf = ({ kind, by, node }) => SOURCES[kind] ?? `${by} at ${node}`;
 
 /** @param {Answer} row */
-function personRow({ person, full_name, crew, place: where, source, disagrees, accounted, locks, age: howOld, isTicked }) {
+function personRow({ person, full_name, crew, place: where, source, disagrees, accounted, accounted_only_in: onlyIn, locks, age: howOld, isTicked }) {
   const tick = (/** @type {Event} */ { target }) => {
     const box = /** @type {HTMLInputElement} */ (target);
     box.checked &&= ticked.size < TICKED_MAX;
@@ -192,7 +237,7 @@ function personRow({ person, full_name, crew, place: where, source, disagrees, a
     draw();
   };
   const doubt = (/** @type {Answer} */ it) =>
-    badge("warning", it.kind === "sighting" ? `${sourceOf(it)} says ${nameOf(it.place)}${it.may_be_later ? ", perhaps later" : ""}` : `Lock still on ${it.place.name}`);
+    badge("warning", it.kind === "sighting" ? `${sourceOf(it)} says ${nameOf(it.place)}${it.may_be_later ? ", perhaps later" : ""}` : `${it.kind === "dispatch" ? "Crew also sent to" : "Lock still on"} ${it.place.name}`);
   return element("li.person",
     element("label.name",
       element("input.operator", { type: "checkbox", checked: isTicked, onchange: tick, value: person }),
@@ -201,7 +246,8 @@ function personRow({ person, full_name, crew, place: where, source, disagrees, a
     element("strong.where", nameOf(where)),
     element("small.source", source ? `${sourceOf(source)}, ${howOld}${source.may_be_later ? " or later" : ""}` : "No record"),
     element("span.marks",
-      accounted === false && badge("danger", "Unaccounted"),
+      accounted === false && badge("danger", onlyIn ? `Unaccounted, except in ${count(onlyIn.length, "roll call")}` : "Unaccounted"),
+      source?.key_ended && badge("warning", "Signed with a key that has ended"),
       accounted === true && badge("final", "Accounted for"),
       ...disagrees.map(doubt),
       ...locks.flatMap((/** @type {Answer} */ lock) => lockOffMarks(person, lock))));
