@@ -13,6 +13,7 @@ use tidewatch_fleet::{Hash, MemberId, MemberSet, Timestamp, codec};
 
 use crate::format8;
 use crate::idempotency::{Entry, Head};
+use crate::replica::orphans::{Cosigned, Orphan};
 use crate::state::delta::Delta;
 use crate::state::dictionary::Owner;
 use crate::state::effort::Effort;
@@ -84,6 +85,8 @@ pub enum Record {
     Unreceipted(Vec<(Place, Place)>),
     /// These batches of this author were dated by a clock that was so far ahead of this node's.
     FastClock(MemberId, VersionVector, Duration),
+    /// An urgent snapshot whose batch may never come. It is followed by its pages, and framed as nobody's.
+    Orphan(Box<Manifest>, Option<Arc<Cosigned>>),
 }
 
 pub fn opening(opening: Opening, snapshots: usize) -> Vec<u8> {
@@ -144,6 +147,16 @@ pub(crate) fn urgent_snapshot(urgent_snapshot: &Snapshot, last: Option<&Snapshot
 pub(crate) fn forebear((snapshot, since): &(Arc<Snapshot>, Timestamp)) -> Vec<u8> {
     let record = frame(None, &Record::Forebear(snapshot.manifest().into(), *since));
     with_pages(record, snapshot, &BTreeMap::new())
+}
+
+pub(crate) fn orphan(Orphan { snapshot, cosigned, .. }: &Orphan) -> Vec<u8> {
+    let record = frame(None, &Record::Orphan(snapshot.manifest().into(), cosigned.clone()));
+    with_pages(record, snapshot, &BTreeMap::new())
+}
+
+/// The snapshot of a record that has all of its `pages`.
+pub(crate) fn assemble(owner: Owner, manifest: &Manifest, pages: Unpack) -> Option<Snapshot> {
+    manifest.assemble(owner, &read_pages(pages, BTreeMap::new()), &Arc::default()).ok()
 }
 
 /// The urgent snapshot that was logged after its author's `last`, or a forebear.

@@ -39,6 +39,8 @@ pub struct View {
     authors: Vec<(MemberId, Arc<OnceLock<Facts>>)>,
     /// By author, what its urgent keys are read from, if an urgent snapshot is among that.
     urgent_snapshots: BTreeMap<MemberId, Vec<Arc<Snapshot>>>,
+    /// By member that has left, what it had signed before something came late under its key.
+    last_saved: BTreeMap<MemberId, Vec<Arc<Snapshot>>>,
     /// The authors whose urgent keys may be as old as their others.
     set_back: MemberSet,
     /// The authors that are known to have written more, and perhaps to urgent keys.
@@ -69,6 +71,7 @@ impl View {
             snapshots,
             authors,
             urgent_snapshots,
+            last_saved: BTreeMap::new(),
             set_back,
             behind,
             delayed,
@@ -98,6 +101,14 @@ impl View {
             None => self.urgent_snapshots.remove(&author),
         };
         self.review_lister(author);
+    }
+
+    pub(crate) fn set_last_saved(&mut self, author: MemberId, saved: Vec<Arc<Snapshot>>) {
+        _ = if saved.is_empty() {
+            self.last_saved.remove(&author)
+        } else {
+            self.last_saved.insert(author, saved)
+        };
     }
 
     pub(crate) fn listers(&self) -> &MemberSet {
@@ -185,7 +196,7 @@ impl View {
 
     fn read(&self, key: &str) -> Option<Reading> {
         let authors = self.snapshots_under(key).chunk_by(|a, b| a.author == b.author);
-        let heirs = BTreeMap::from_iter(authors.filter(|it| it.len() > 1).filter_map(|own| {
+        let mut heirs = BTreeMap::from_iter(authors.filter(|it| it.len() > 1).filter_map(|own| {
             let keys = KeyId::all_of(self.roster.get(own[0].author)?);
             let seniority = |it: &&[Arc<Snapshot>]| keys.iter().position(|&key| key == it[0].key());
             let heirs = own.chunk_by(|a, b| a.key() == b.key()).max_by_key(seniority)?;
@@ -194,6 +205,16 @@ impl View {
             (!retired.is_empty() && contested::is_contested(&contributions(heirs), &retired, key))
                 .then_some((own[0].author, heirs))
         }));
+        // Any member may change a shared key, so a thief gains nothing there.
+        let owner = self
+            .snapshots_under(key)
+            .first()
+            .filter(|_| !key.starts_with(SHARED))
+            .map(|it| it.author);
+        let saved = owner.and_then(|it| self.last_saved.get_key_value(&it));
+        heirs.extend(
+            saved.filter(|it| self.roster.active(*it.0).is_none()).map(|it| (*it.0, &it.1[..])),
+        );
         let without = (!heirs.is_empty()).then(|| self.read_with(key, &heirs));
         contested::either(self.read_with(key, &BTreeMap::new()), without.flatten())
     }
@@ -247,7 +268,7 @@ impl View {
     ///
     /// A removed member may have saved more than reached anyone, or a thief of its key may have signed the last of it.
     /// Shared keys are left out of that, since they are hearsay anyway, and a counter's doubt would never end. And
-    /// what only an urgent snapshot holds can't be passed on, so it is lost if its author and every relay are.
+    /// what only an urgent snapshot holds is a part of a batch, of which the rest may never come.
     fn is_unproven(&self, key: &str, author: MemberId, place: Place) -> bool {
         self.roster.active(author).is_none() && !key.starts_with(SHARED)
             || self.overdue.contains(author)
@@ -270,6 +291,7 @@ impl View {
         for snapshot in whole
             .iter()
             .chain(whole.iter().filter_map(|it| self.urgent_snapshots.get(&it.author)).flatten())
+            .chain(whole.iter().filter_map(|it| self.last_saved.get(&it.author)).flatten())
         {
             let candidates = snapshot.contribution.keys.keys_from(prefix.max(after));
             let candidates = candidates.filter(|key| !facts::is_hidden(key));

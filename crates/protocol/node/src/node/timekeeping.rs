@@ -122,8 +122,11 @@ impl Node {
         }
         let steady = self.clock.steady.is_held().then(|| self.steadied(now).wall);
         let steady = steady.map(|it| it.min(self.time_at_most(now).unwrap_or(it)));
+        let voters =
+            self.clock.voters_time(now.uptime).filter(|_| self.freshness.is_current(now.uptime));
+        let least = steady.max(voters.map(|it| it.before(LEAD_MAX)));
         FleetTime {
-            reached: self.true_time_reached(now).max(steady.unwrap_or_default()),
+            reached: self.true_time_reached(now).max(least.unwrap_or_default()),
             is_confirmed: self.is_time_confirmed,
         }
     }

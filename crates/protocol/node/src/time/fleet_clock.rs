@@ -28,6 +28,8 @@ pub(crate) struct FleetClock {
     median: Timestamp,
     /// and one that no liars can have put before the making of its evidence.
     upper: Timestamp,
+    /// That median, and the uptime at which it was first seen.
+    median_seen: (Timestamp, Duration),
     /// The earliest median of those that have proved this node current since it started.
     awaited: Option<Timestamp>,
     /// How often the time had been set, when such a round was first seen not to know it.
@@ -62,6 +64,9 @@ impl FleetClock {
         self.was_current = is_current;
         self.see(now.uptime, ledger.agreed_time(), is_current);
         let has_round = is_current && self.upper != Timestamp::default();
+        if self.median_seen.0 != self.median {
+            self.median_seen = (self.median, now.uptime);
+        }
         // A voter with no clock follows the median, and would gain the coarse rounding in each round.
         let is_large = ledger.roster().members.len() > LARGE_FLEET_ABOVE;
         let rounding = if is_large { TIME_STEP_MAX - NEAR } else { Duration::ZERO };
@@ -92,6 +97,11 @@ impl FleetClock {
 
     pub fn read(&self, now: Duration) -> Timestamp {
         counted_on(self.set, now)
+    }
+
+    /// What the voters' clocks have reached. Just after a start, the reading trails that by the age of the last head.
+    pub fn voters_time(&self, now: Duration) -> Option<Timestamp> {
+        (self.median_seen.0 != Timestamp::default()).then(|| counted_on(self.median_seen, now))
     }
 
     /// Takes the median of a round that would give a node its first proof, and says whether the reading is

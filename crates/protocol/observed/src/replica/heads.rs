@@ -144,7 +144,7 @@ struct Author {
 pub struct Heads {
     authors: BTreeMap<MemberId, Author>,
     /// The time of the current turn, and the uptime of the first.
-    clock: Option<(Now, Duration)>,
+    pub clock: Option<(Now, Duration)>,
     /// The authors that have not been proved since this start, if it caught up on weak evidence.
     pub unproven: MemberSet,
     caught_up_at: Option<Duration>,

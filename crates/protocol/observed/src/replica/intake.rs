@@ -133,6 +133,11 @@ impl Replica {
                 }
                 Some(Message::Lent(part)) => self.recall.take_part(now.uptime, peer, part),
                 Some(Message::Fetching(authors)) => self.take_hint(now.uptime, peer, &authors),
+                Some(Message::OrphansHeld(offer)) => {
+                    self.take_orphan_offer(now.uptime, peer, offer)
+                }
+                Some(Message::OrphansWanted(wanted)) => self.take_orphan_request(peer, wanted),
+                Some(Message::Orphan(bytes)) => self.take_orphan(now.uptime, peer, &bytes),
                 Some(Message::Skipped(seals)) => {
                     self.take_skipped(now.uptime, peer, seals);
                 }
@@ -412,6 +417,7 @@ impl Replica {
         }
         let mut seals = self.store.holding(author).branches().iter().map(|branch| branch.seal);
         let replaced = seals.find(|it| it.place.start == snapshot.seal.place.start);
+        (!is_shut_out).then(|| self.keep_last_saved(now, snapshot));
         let is_new = !is_shut_out && self.store.admit(now, snapshot, delta, author == self.me);
         self.store.suspects_a_loss |= is_new && author == self.me;
         let holding = self.store.holding(author);

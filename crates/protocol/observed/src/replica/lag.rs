@@ -196,6 +196,11 @@ impl Replica {
             }
             debts.insert(author, debt);
         }
+        // Without its claimant, a mark that disputes a place which is held can't be looked into.
+        let is_unmet = |author, marks: &[Mark]| {
+            is_unmet(author, marks)
+                && !marks.iter().all(|it| self.store.holding(author).covers(it.place))
+        };
         // No head would ever refute a claim on a member that has left.
         for (author, mut debt) in
             earlier.into_iter().filter(|it| self.roster.active(it.0).is_some())

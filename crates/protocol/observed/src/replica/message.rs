@@ -52,6 +52,11 @@ pub enum Message {
     Lent(Part),
     /// "What I hold of these may be out of date, and the rest is on its way."
     Fetching(MemberSet),
+    /// "I hold these authors' urgent keys up to these places, and not their batches."
+    OrphansHeld(Vec<(MemberId, Place)>),
+    OrphansWanted(Vec<(MemberId, Place)>),
+    /// As it is logged.
+    Orphan(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 /// What a subscriber wants of an author.

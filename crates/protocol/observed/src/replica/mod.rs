@@ -36,6 +36,7 @@ pub mod interests;
 mod lag;
 mod left_out;
 pub mod message;
+pub mod orphans;
 mod outbox;
 mod probe;
 mod reach;
@@ -81,6 +82,7 @@ use self::heads::Heads;
 use self::interests::{Restraint, Tiers};
 use self::lag::Lag;
 use self::left_out::LeftOut;
+use self::orphans::Orphans;
 use self::outbox::Outbox;
 use self::reach::Reach;
 use self::readers::{Readers, Scene};
@@ -238,6 +240,7 @@ pub struct Replica {
     tiers: Tiers,
     urgent_deltas: UrgentDeltas,
     wholes: Wholes,
+    orphans: Orphans,
     readers: Readers,
     claims: Claims,
     fetching: Fetching,
@@ -307,6 +310,7 @@ impl Replica {
             subscribers: Subscribers::new(config.me),
             urgent_deltas: UrgentDeltas::default(),
             wholes: Wholes::default(),
+            orphans: Orphans::default(),
             readers: Readers::default(),
             claims: Claims::default(),
             fetching: Fetching::default(),
@@ -564,6 +568,7 @@ impl Replica {
         self.review_lag(now.uptime, &routes);
         self.review_tiers(now.uptime, &routes);
         self.ask_for_wholes(now.uptime, &routes);
+        self.review_orphans(now.uptime, &routes);
         self.review_standing(now.uptime, &routes);
         if self.readiness.has_caught_up() && self.disk_failure.is_none() {
             self.writer.catch_up(now.wall, &mut self.store);
@@ -606,6 +611,7 @@ impl Replica {
         self.enquiries.send(now.uptime, &self.feeds, &mut self.rng, outbox);
         self.copies.send(now.uptime, (self.me, &self.roster), outbox);
         self.recall.send(now.uptime, outbox);
+        self.pass_on_orphans(now.uptime, outbox);
     }
 
     /// Urgent deltas go first, so that alarms wait behind no readings. Each rides with the other,
@@ -667,10 +673,11 @@ impl Replica {
 
     fn show_delays(&self, authors: impl Iterator<Item = MemberId>, view: &mut View) {
         authors.for_each(|author| {
-            view.set_urgent_snapshots(author, self.store.urgent_snapshots_shown(author))
+            view.set_urgent_snapshots(author, self.store.urgent_snapshots_shown(author));
+            view.set_last_saved(author, self.last_saved(author));
         });
         view.overdue = self.wholes.overdue.clone();
-        view.overdue.extend(self.store.stranded());
+        view.overdue.extend(self.store.stranded().chain(self.store.orphaned.iter()));
         view.behind.clone_from(&self.store.behind);
         view.set_delays(self.store.set_back.clone(), self.store.delayed.clone());
     }

@@ -16,7 +16,7 @@ use tidewatch_fleet::{HalfHash, Hash, MemberId, MemberSet, Now, PublicKey, Roste
 use super::Replica;
 use crate::port::Notice;
 use crate::state::holding::BRANCHES_MAX;
-use crate::state::snapshot::Seal;
+use crate::state::snapshot::{Seal, Snapshot};
 use crate::state::vector::KeyId;
 
 /// For what was vouched for at a retirement to reach the nodes that are linked.
@@ -92,6 +92,27 @@ impl Replica {
     pub(super) fn has_spread(&self, now: Duration) -> impl Fn(Duration) -> bool + use<> {
         let live_since = self.live_since.unwrap_or(now);
         move |since| now > since.max(live_since) + SPREADING
+    }
+
+    /// For a snapshot that is about to be admitted. If it comes long after its member left, it may be a thief's, and no
+    /// successor will sign for what the member had saved. So that is kept, and readers are shown it beside the other.
+    pub(super) fn keep_last_saved(&mut self, now: Duration, late: &Snapshot) {
+        let (author, Some((clock, _))) = (late.author, self.heads.clock) else { return };
+        let since = self.retired.retired_at.get(&author).copied().unwrap_or_default();
+        if self.roster.active(author).is_none()
+            && self.readiness.has_caught_up()
+            && self.has_spread(now)(since)
+            && self.last_saved(author).is_empty()
+        {
+            self.store.keep_replaced(late, clock.wall);
+        }
+    }
+
+    /// What a member that has left had signed with its last key, before something came late.
+    pub(super) fn last_saved(&self, author: MemberId) -> Vec<Arc<Snapshot>> {
+        let left = self.roster.get(author).filter(|_| self.roster.active(author).is_none());
+        let Some(key) = left.map(|it| KeyId::of(&it.key)) else { return Vec::new() };
+        Vec::from_iter(self.store.forebears(author).into_iter().filter(|it| it.key() == key))
     }
 
     /// For a snapshot that has been admitted.

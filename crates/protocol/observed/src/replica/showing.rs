@@ -3,7 +3,7 @@
 //! In an island this node may be the only other one to have an update. So an answer that shows one waits until it is
 //! flushed, and has that flush made at once. What nobody reads still waits for a flush to share.
 //!
-//! An urgent snapshot is flushed like the rest, but only a whole snapshot can be passed on, and a
+//! An urgent snapshot is flushed like the rest, but only a whole snapshot can be passed on as sure, and a
 //! cut may have begun that nothing has yet told of. So an answer that shows something of an urgent
 //! snapshot has its whole fetched, and waits for that too. Keys that chatter under an open stream
 //! would undo the node's interests, so that has an allowance. In a known cut there is none, and
@@ -129,7 +129,11 @@ impl Replica {
             !self.store.holding(author).covers(it.place)
                 && (now >= it.since + WHOLE_WAIT || self.feeds.feed(author).is_none())
         });
-        overdue.map(|it| *it.0).chain(self.store.stranded()).collect()
+        overdue
+            .map(|it| *it.0)
+            .chain(self.store.stranded())
+            .chain(self.store.orphaned.iter())
+            .collect()
     }
 
     fn forget_met_wholes(&mut self) {

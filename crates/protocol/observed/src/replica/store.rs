@@ -11,6 +11,7 @@ use std::time::Duration;
 use tidewatch_fleet::{Hash, IncarnationId, MEMBERS_MAX, MemberId, MemberSet, Now, Timestamp};
 
 use super::folding::Folding;
+use super::orphans::{ORPHANS_MAX, Orphan};
 use super::replay::{Unfolded, replay};
 use super::{Chore, Output, Recovered};
 use crate::changes::Changes;
@@ -19,7 +20,7 @@ use crate::idempotency::{Entry, Head, Memory};
 use crate::record::{self, Opening, Record};
 use crate::state::contribution::Contribution;
 use crate::state::delta::Delta;
-use crate::state::dictionary::SHARED;
+use crate::state::dictionary::{Owner, SHARED};
 use crate::state::facts;
 use crate::state::holding::{BRANCHES_MAX, Holding};
 use crate::state::run::Run;
@@ -54,11 +55,23 @@ struct Kept {
     stranded: Option<Arc<Snapshot>>,
     /// The last of those two that is in this segment of the log. They are logged only when they are read.
     logged: Option<Arc<Snapshot>>,
+    /// Readers join these with its branches too.
+    orphans: Vec<Orphan>,
     /// The last snapshots of former keys, each with when a later key's took it in (see `left_out`).
     forebears: Vec<(Arc<Snapshot>, Timestamp)>,
 }
 
 impl Kept {
+    /// Gives those that it replaces, or crowds out.
+    fn keep_orphan(&mut self, new: Orphan) -> Vec<Orphan> {
+        let is_replaced = |it: &mut Orphan| new.snapshot.vector().covers(it.snapshot.seal.place);
+        let mut gone = Vec::from_iter(self.orphans.extract_if(.., is_replaced));
+        self.orphans.push(new);
+        self.orphans.sort_by_key(|it| (it.date, it.snapshot.seal.place));
+        gone.extend(self.orphans.drain(..self.orphans.len().saturating_sub(ORPHANS_MAX)));
+        gone
+    }
+
     fn keep_forebear(&mut self, forebear: (Arc<Snapshot>, Timestamp)) {
         self.forebears.push(forebear);
         self.forebears.drain(..self.forebears.len().saturating_sub(BRANCHES_MAX));
@@ -80,7 +93,12 @@ impl Kept {
 
     fn urgent_snapshots(&self) -> impl Iterator<Item = &Arc<Snapshot>> {
         let branches = self.ahead.as_ref().map_or(self.holding.branches(), std::slice::from_ref);
-        branches.iter().chain(&self.stranded)
+        let shown = branches.iter().chain(&self.stranded);
+        let others = shown.clone();
+        let is_new = move |it: &&Arc<Snapshot>| {
+            !others.clone().any(|held| held.vector().covers(it.seal.place))
+        };
+        shown.chain(self.orphans.iter().map(|it| &it.snapshot).filter(is_new))
     }
 }
 
@@ -116,6 +134,8 @@ pub struct Store {
     pub writers: MemberSet,
     /// No snapshot that is held is dated later.
     pub latest_date: Timestamp,
+    /// The authors of which it has an orphan.
+    pub orphaned: MemberSet,
     /// By author, since when it has had a stranded urgent snapshot.
     stranded_at: BTreeMap<MemberId, Duration>,
     /// The authors whose urgent keys may be older than readers were once shown, since an urgent
@@ -200,6 +220,14 @@ impl Store {
                         record::replay_urgent_snapshot(&it, pages, last.as_deref()).map(Arc::new);
                     urgent_snapshots.extend(last.clone().map(|last| ((it.author, it.start), last)));
                 }
+                (Some((Record::Orphan(it, cosigned), pages)), _)
+                    if it.author.index() < MEMBERS_MAX =>
+                {
+                    if let Some(snapshot) = record::assemble(Owner::Checked, &it, pages) {
+                        kept_mut(&mut authors, it.author)
+                            .keep_orphan(Orphan::new(snapshot.into(), cosigned));
+                    }
+                }
                 (Some((Record::Forebear(it, since), pages)), _)
                     if it.author.index() < MEMBERS_MAX =>
                 {
@@ -228,7 +256,10 @@ impl Store {
         let own = &kept_mut(&mut authors, me).holding;
         old_notes.met = own.branches().iter().map(|it| it.seal.content).collect();
         keyed.retain(|it| own.covers(it.0.place) || own.covers_under_any_key(it.0.place));
-        authors.iter_mut().for_each(|author| author.claimed = author.holding.marks());
+        for Kept { holding, claimed, orphans, .. } in &mut authors {
+            *claimed = holding.marks();
+            orphans.retain(|it| !holding.covers(it.snapshot.seal.place));
+        }
         let listed = starts.last().copied().filter(|_| !is_copy);
         let has_a_past = is_copy || !heads.is_empty() || !starts.is_empty();
         let memory = Memory::recover((&heads, listed), keyed, (start, random));
@@ -240,6 +271,7 @@ impl Store {
             irregular: MemberSet::new(),
             writers: MemberSet::new(),
             latest_date: Timestamp(0),
+            orphaned: MemberSet::new(),
             stranded_at: BTreeMap::new(),
             set_back: delayed.0.clone(),
             told_set_back: delayed.0.clone(),
@@ -274,7 +306,12 @@ impl Store {
     /// Call it whenever an author has gained a snapshot or an urgent snapshot, or has dropped a
     /// branch.
     fn review(&mut self, author: MemberId) {
-        let Kept { holding, ahead, .. } = &self.authors[author.index()];
+        let Kept { holding, ahead, orphans, .. } = &self.authors[author.index()];
+        _ = if orphans.is_empty() {
+            self.orphaned.remove(author)
+        } else {
+            self.orphaned.insert(author)
+        };
         if ahead.is_some() || !holding.aside().is_empty() || !holding.dropped().is_empty() {
             self.irregular.insert(author);
         }
@@ -329,7 +366,8 @@ impl Store {
 
     /// What an author's urgent keys are read from, unless that is just its branches.
     pub fn urgent_snapshots_shown(&self, author: MemberId) -> Option<Vec<Arc<Snapshot>>> {
-        let kept = Some(self.kept(author)).filter(|it| it.ahead.is_some() || it.stranded.is_some());
+        let kept = Some(self.kept(author))
+            .filter(|it| it.ahead.is_some() || it.stranded.is_some() || !it.orphans.is_empty());
         Some(kept?.urgent_snapshots().cloned().collect())
     }
 
@@ -351,6 +389,52 @@ impl Store {
     /// Those that are ahead of their authors' snapshots.
     pub fn urgent_snapshots_ahead(&self) -> impl Iterator<Item = &Arc<Snapshot>> {
         self.irregular.iter().filter_map(|it| self.kept(it).ahead.as_ref())
+    }
+
+    /// An author's stranded urgent snapshot, and the one that is ahead too if the author `is_lost`.
+    pub fn without_batches(&self, author: MemberId, is_lost: bool) -> Vec<Arc<Snapshot>> {
+        let Kept { stranded, ahead, .. } = self.kept(author);
+        stranded.iter().chain(ahead.iter().filter(|_| is_lost)).cloned().collect()
+    }
+
+    pub fn orphans(&self, author: MemberId) -> &[Orphan] {
+        &self.kept(author).orphans
+    }
+
+    /// Whether an orphan at this place would add anything.
+    pub fn lacks_orphan(&self, author: MemberId, place: Place) -> bool {
+        !self.holding(author).covers(place)
+            && !self.orphans(author).iter().any(|it| it.snapshot.vector().covers(place))
+    }
+
+    pub fn admit_orphan(&mut self, now: Duration, orphan: Orphan) {
+        let (author, snapshot) = (orphan.snapshot.author, orphan.snapshot.clone());
+        self.log(record::orphan(&orphan));
+        self.unsaved_authors.insert(author);
+        let gone = self.kept_mut(author).keep_orphan(orphan);
+        self.review(author);
+        self.note_urgent_keys(now, gone.iter().map(|it| &it.snapshot).chain([&snapshot]));
+    }
+
+    pub fn drop_orphan(&mut self, now: Duration, author: MemberId, place: Place) {
+        let orphans = &mut self.kept_mut(author).orphans;
+        let gone = Vec::from_iter(orphans.extract_if(.., |it| it.snapshot.seal.place == place));
+        self.review(author);
+        self.note_urgent_keys(now, gone.iter().map(|it| &it.snapshot));
+    }
+
+    /// Those of these urgent snapshots, and of their authors' branches, from which one may have deleted some.
+    fn note_urgent_keys<'a>(
+        &mut self,
+        now: Duration,
+        snapshots: impl Iterator<Item = &'a Arc<Snapshot>>,
+    ) {
+        for snapshot in snapshots {
+            let all =
+                self.authors[snapshot.author.index()].holding.branches().iter().chain([snapshot]);
+            let keys = all.flat_map(|it| it.contribution.urgent_cells()).map(|it| it.0);
+            self.changes.note(now, || Vec::from_iter(BTreeSet::from_iter(keys)));
+        }
     }
 
     /// The authors that have a stranded urgent snapshot.
@@ -550,6 +634,20 @@ impl Store {
         self.authors.get_mut(author.index())?.holding.take_back()
     }
 
+    /// Keeps as forebears the branches that a `late` snapshot of their own key is about to replace.
+    pub fn keep_replaced(&mut self, late: &Snapshot, time: Timestamp) {
+        let held = self.holding(late.author).branches().iter();
+        let replaced = held.filter(|it| {
+            it.key() == late.key()
+                && it.seal.content != late.seal.content
+                && late.vector().covers_all(it.vector())
+        });
+        for forebear in Vec::from_iter(replaced.map(|it| (it.clone(), time))) {
+            self.log(record::forebear(&forebear));
+            self.kept_mut(late.author).keep_forebear(forebear);
+        }
+    }
+
     /// The latest first.
     pub fn forebears(&self, author: MemberId) -> Vec<Arc<Snapshot>> {
         self.kept(author).forebears.iter().rev().map(|it| it.0.clone()).collect()
@@ -641,6 +739,7 @@ impl Store {
                 opening.extend((!ends.is_empty()).then(|| record::dropped(author, ends)));
                 kept.forebears.retain(|it| now.wall.since(it.1) < FOREBEARS_KEPT_FOR);
                 opening.extend(kept.forebears.iter().map(record::forebear));
+                opening.extend(kept.orphans.iter().map(record::orphan));
                 if kept.logged.take().is_some() {
                     opening.extend(kept.log_urgent_snapshots());
                 }

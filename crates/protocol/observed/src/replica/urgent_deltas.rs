@@ -18,6 +18,7 @@ use super::Replica;
 use super::compact_deltas::{CompactDelta, CompactDeltas, Context, Signatures};
 use super::intake::{EFFORT_MAX, SIGNATURE_EFFORT, WASTED_EFFORT_MAX, in_waves};
 use super::message::{Message, Reply, Request};
+use super::orphans::Cosigned;
 use super::outbox::Outbox;
 use super::store::Store;
 use crate::state::contribution::Contribution;
@@ -193,7 +194,12 @@ impl Replica {
         };
         let statements = Vec::from_iter(applied.iter().map(|it| self.statement(it)));
         if self.crypto.verify_half_aggregate(&statements, all) {
-            applied.into_iter().for_each(|it| self.admit_urgent_snapshot(now, it));
+            let signers = statements.iter().map(|it| (it.key, it.digest)).collect();
+            let cosigned = Arc::new(Cosigned { signers, aggregate: all.clone() });
+            for it in applied {
+                self.orphans.cosigned.insert(it.0.author, (it.0.seal.content, cosigned.clone()));
+                self.admit_urgent_snapshot(now, it);
+            }
         } else {
             self.progress.refused_runs += 1;
             self.shun(now, peer);

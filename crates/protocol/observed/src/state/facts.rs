@@ -15,10 +15,11 @@ use super::Flaw;
 use super::cell;
 use super::contribution::Contribution;
 use super::entry::{self, Body, Entry, Total};
+use super::holding::BRANCHES_MAX;
 use super::lineage::Lineage;
 use super::meetings::{MET, Meetings};
 use super::pack::{Pack, Unpack};
-use super::vector::{KeyId, Place};
+use super::vector::{KeyId, Place, VersionVector};
 use crate::format8;
 
 /// No member's name begins so.
@@ -232,6 +233,8 @@ pub struct Facts {
     added_again: BTreeMap<(u64, Place), i64>,
     /// The same for retries.
     retried: BTreeMap<(u64, Place), i64>,
+    /// See [`unreceipted`].
+    unreceipted: Vec<[VersionVector; 2]>,
 }
 
 impl Facts {
@@ -274,7 +277,8 @@ impl Facts {
             adds.into_iter().flatten().map(move |it| ((it.0, place), it.1))
         });
         let (retried, meetings) = (retried.collect(), Meetings::of(branches));
-        Facts { lineage, meetings, horizons, repeats, replaced, added_again, retried }
+        let unreceipted = unreceipted(branches);
+        Facts { lineage, meetings, horizons, repeats, replaced, added_again, retried, unreceipted }
     }
 
     /// Whether the batch at `a` is known to have been written before that at `b`.
@@ -323,6 +327,14 @@ impl Facts {
         surplus.values().any(|&it| it > 0)
     }
 
+    /// Whether one of these `totals` may repeat a batch of another, for all that their author has yet to look into it.
+    pub fn may_count_twice(&self, totals: &[&Total]) -> bool {
+        let has_its_own = |ours: &VersionVector, theirs: &VersionVector| {
+            totals.iter().any(|it| ours.covers(it.through) && !theirs.covers(it.through))
+        };
+        self.unreceipted.iter().any(|[lost, new]| has_its_own(lost, new) && has_its_own(new, lost))
+    }
+
     /// Tells of a place whether its member may have taken away what that wrote to `key`, and forgotten.
     pub fn lateness(&self, key: &str) -> impl Fn(Place) -> bool {
         let bucket = if self.horizons.is_empty() { Buckets::default() } else { Buckets::of(key) };
@@ -339,6 +351,33 @@ impl Facts {
             && !(horizon.is_of_format_8()
                 && held.iter().all(|&it| self.lineage.is_before(it, place)))
     }
+}
+
+/// The pairs of branches under one key of which the first has overwritten receipts that the second never saw, and the
+/// second has added with an idempotency key since they parted. Only their author knows whether it had a ticket.
+fn unreceipted(branches: &[&Contribution]) -> Vec<[VersionVector; 2]> {
+    let (mut pairs, branches) = (Vec::new(), &branches[..branches.len().min(BRANCHES_MAX)]);
+    let places = |branch: &Contribution, ring: Ring| {
+        let receipts = ring.keys().flat_map(|key| under(&[branch], &key));
+        let adds =
+            |it: &(_, _, Fact)| !matches!(&it.2, Fact::Receipt(_, Some(adds)) if adds.is_empty());
+        Vec::from_iter(receipts.filter(adds).map(|it| it.0))
+    };
+    let key = |it: &Contribution| it.vector.places().last().map(|it| it.key());
+    for &lost in branches.iter().filter(|_| branches.len() > 1) {
+        let ring = places(lost, Ring::Adding);
+        for &new in
+            branches.iter().filter(|it| ring.len() >= Ring::Adding.size() && key(it) == key(lost))
+        {
+            let mut added = [Ring::First, Ring::Adding].into_iter().flat_map(|it| places(new, it));
+            if !ring.iter().any(|&it| new.vector.covers(it))
+                && added.any(|it| !lost.vector.covers(it))
+            {
+                pairs.push([lost.vector.clone(), new.vector.clone()]);
+            }
+        }
+    }
+    pairs
 }
 
 /// It has the form of a repeat's note, which every release can read, with the first's place for its one add.

@@ -350,7 +350,8 @@ fn read_counter(all: &[Standing], reading: &mut Reading) {
             reading.in_doubt |= it.is_in_doubt || !is_certain;
             totals.push(total);
         }
-        reading.in_doubt |= own[0].facts.may_bring_back(&reading.key, &totals);
+        reading.in_doubt |= own[0].facts.may_bring_back(&reading.key, &totals)
+            || own[0].facts.may_count_twice(&totals);
     }
     reading.content = Content::Counter(sum);
 }

@@ -1261,6 +1261,21 @@ fn a_repeat_with_no_ticket_that_is_older_than_all_receipts_leaves_its_counters_i
 }
 
 #[test]
+fn a_repeat_with_no_ticket_is_in_doubt_at_a_reader_that_has_both_disks_before_their_author_does() {
+    let (mut network, _) = with_a_lost_receipt();
+    network.cut_off(|it| it == 0);
+    network.restart_on(0, Disk::default());
+    send(&mut network, "64", &adds());
+    let new_disk = network.nodes[0].replica.view();
+    super::tallies::give(&mut network, 1, &new_disk.snapshots()[0]);
+    assert_eq!(
+        ["p001/n", "fleet/n"].map(|key| network.shown(1, key)),
+        [10, 10].map(counter_in_doubt)
+    );
+    assert_eq!(network.shown(1, "p001/busy"), sure(counter(320)));
+}
+
+#[test]
 fn lost_receipts_put_no_counter_in_doubt_for_a_ticket_a_new_counter_or_an_intact_disk() {
     let (mut network, _) = with_a_lost_receipt();
     network.restart(0);

@@ -793,13 +793,16 @@ fn what_a_thief_replaced_stays_in_doubt_though_the_successor_was_down_or_loses_i
 }
 
 #[test]
-fn a_value_that_a_thief_of_a_removed_members_key_may_have_replaced_is_in_doubt() {
+fn a_value_that_a_thief_of_a_removed_members_key_has_replaced_is_still_shown_beside_the_thiefs() {
     let (mut network, forged) = saved_and_forged();
     remove_the_member(&mut network);
     network.cut_off(|it| it == 0);
     network.run(150.0);
     bring_in(&mut network, vec![forged]);
-    assert_eq!([1, 2].map(|it| network.shown(it, "p001/r")), [either(&[2]), either(&[2])]);
+    // The second member is the thief's accomplice.
+    assert_eq!(network.shown(2, "p001/r"), either(&[2, 1]));
+    network.restart(2);
+    assert_eq!(network.shown(2, "p001/r"), either(&[2, 1]));
 }
 
 #[test]

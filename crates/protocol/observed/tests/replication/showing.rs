@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewatch_observed::{Interests, Message, Unkept};
+use tidewatch_observed::{Interests, Message, Signatures, Unkept};
 
 use super::network::Network;
 use super::rotation::either;
@@ -135,7 +135,7 @@ fn a_read_that_shows_nothing_of_an_urgent_snapshot_leaves_its_author_on_its_peri
 }
 
 #[test]
-fn an_alarm_whose_batch_does_not_come_is_in_doubt_until_it_does() {
+fn an_alarm_whose_batch_does_not_come_reaches_every_node_and_is_in_doubt_until_it_does() {
     let mut network = line(true);
     network.nodes[RELAY].answers_only_probes = true;
     network.nodes[RELAY].tampers = |it| {
@@ -149,8 +149,13 @@ fn an_alarm_whose_batch_does_not_come_is_in_doubt_until_it_does() {
     network.link(vec![(VESSEL, SHORE)]);
     for _ in 0..2 {
         network.run(60.0);
-        assert_eq!(network.shown(VESSEL, ALARM), either(&[1]), "only this vessel has it");
-        network.restart(VESSEL);
+        assert_eq!(
+            [VESSEL, SHORE].map(|it| network.shown(it, ALARM)),
+            [either(&[1]), either(&[1])]
+        );
+        assert_eq!(network.shown(SHORE, "p001/speed"), sure(register(0)));
+        network.link(Vec::new());
+        [VESSEL, SHORE].into_iter().for_each(|it| network.restart(it));
     }
     network.link(vec![(AUTHOR, VESSEL), (VESSEL, SHORE)]);
     network.run(60.0);
@@ -166,4 +171,83 @@ fn alarms_that_chatter_past_a_readers_allowance_are_in_no_doubt_on_a_sound_link(
         assert_eq!(show(&mut network, ALARM), Ok(register(value)));
         assert_eq!(network.shown(VESSEL, ALARM), sure(register(value)));
     }
+}
+
+/// Two authors' alarms reach the vessel under one aggregate signature, and the rest of their batches never does.
+fn two_alarms_without_their_batches() -> Network {
+    let mut network = Network::ring(5, &[]);
+    network.link(vec![(AUTHOR, RELAY), (4, RELAY), (RELAY, VESSEL), (RELAY, SHORE)]);
+    let raise_both = |network: &mut Network, value| {
+        for (node, key) in [(AUTHOR, ALARM), (4, "p005/alarm")] {
+            network.try_write(node, &[set(key, value), add("fleet/transfers", 1)]).unwrap();
+        }
+        network.run(30.0);
+    };
+    raise_both(&mut network, 0);
+    let interests =
+        Interests { prefixes: Some(Vec::new()), period: Some(Duration::from_secs(1 << 30)) };
+    network.nodes[VESSEL].replica.set_interests(interests);
+    network.run(30.0);
+    raise_both(&mut network, 0);
+    network.cut_off(|it| it == SHORE);
+    network.nodes[RELAY].answers_only_probes = true;
+    network.nodes[RELAY].tampers = |it| match it {
+        Message::Push { deltas, .. } => deltas.clear(),
+        Message::CompactDeltas(it) => assert!(matches!(it.signatures, Signatures::Together(_))),
+        Message::UrgentDeltas(_) => panic!("it came with a signature of its own"),
+        _ => {}
+    };
+    raise_both(&mut network, 1);
+    network
+}
+
+#[test]
+fn an_alarm_that_came_under_an_aggregate_signature_outlives_its_author_and_its_relay() {
+    let mut network = two_alarms_without_their_batches();
+    network.link(Vec::new());
+    network.run(5.0);
+    network.restart(VESSEL);
+    network.link(vec![(VESSEL, SHORE)]);
+    network.run(60.0);
+    assert_eq!(
+        [ALARM, "p005/alarm"].map(|it| network.shown(SHORE, it)),
+        [either(&[1]), either(&[1])]
+    );
+}
+
+#[test]
+fn an_alarm_that_its_author_lost_with_its_disk_is_in_doubt_everywhere_until_it_is_written_again() {
+    let mut network = two_alarms_without_their_batches();
+    network.restart_on(AUTHOR, Default::default());
+    network.link(vec![(AUTHOR, VESSEL), (AUTHOR, SHORE)]);
+    let is_sure = |it: &Network, node| matches!(it.shown(node, ALARM), Shown::Sure(_));
+    for _ in 0..300 {
+        network.run(1.0);
+        assert!(!is_sure(&network, VESSEL), "at {:?}", network.uptime);
+    }
+    for node in [AUTHOR, VESSEL, SHORE] {
+        assert_eq!(network.shown(node, ALARM), either(&[1]), "at {node}");
+        assert_eq!(
+            network.shown(node, "fleet/transfers"),
+            Shown::Doubted(Content::Counter(6), vec![])
+        );
+    }
+    network.write(AUTHOR, &[set(ALARM, 2)]);
+    network.run(10.0);
+    [AUTHOR, VESSEL, SHORE]
+        .into_iter()
+        .for_each(|it| assert_eq!(network.shown(it, ALARM), sure(register(2))));
+}
+
+#[test]
+fn a_neighbour_cannot_alter_an_alarm_that_it_passes_on_without_its_batch() {
+    let mut network = two_alarms_without_their_batches();
+    network.nodes[VESSEL].tampers = |message| {
+        let Message::Orphan(bytes) = message else { return };
+        // The last bytes are those of the last cell.
+        *bytes.last_mut().unwrap() ^= 1;
+    };
+    network.link(vec![(VESSEL, SHORE)]);
+    network.run(120.0);
+    assert_eq!(network.shown(SHORE, ALARM), sure(register(0)));
 }
