@@ -225,7 +225,8 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [Retained copies, Sparkplug aliases and untimed readings](design/what-a-bridge-no-longer-guesses.md)
 - [Footers, and files as people type them](design/footers-and-typed-files.md)
 - [Paging on short alarms, and saying when alarms may be missing](design/paging-on-short-alarms.md)
-- [Alarms reach a person](design/alarms-reach-a-person.md)
+- [Alarms reach a person](design/alarms-reach-a-person.md). Its matching by dates is *superseded* by the next entry.
+- [Alarms come from the order](design/alarms-come-from-the-order.md)
 
 ## Checking
 

@@ -6,6 +6,16 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 
 ## Found in 0.4.0
 
+- [connectors-1, record-5, console-control-1: a NOT isolated that began and ended while a node was away never paged there](in-0.4.0/connectors-1-a-not-isolated-that-a-node-missed.md)
+- [connectors-2, operator-2: with a fast clock or a setting of the time, an old acknowledgement silenced the next NOT isolated](in-0.4.0/connectors-2-an-old-acknowledgement-and-a-wrong-clock.md)
+- [connectors-3, record-6: an acknowledgement covered a person or a report that its signer never saw](in-0.4.0/connectors-3-an-acknowledgement-covered-the-unseen.md)
+- [connectors-4: a NOT isolated at a cut-off node did not page if an earlier one was acknowledged](in-0.4.0/connectors-4-a-second-not-isolated-in-a-cut.md)
+- [operator-7: a refounding dropped each NOT isolated that had ended unacknowledged](in-0.4.0/operator-7-a-refounding-dropped-ended-alarms.md)
+- [week7-2: a live string was paged as ended, and no page named the live turbine](in-0.4.0/week7-2-a-live-string-was-paged-as-ended.md)
+- [leads7-15, K28: a lock that was on a turbine with no report for under a second could page nobody](in-0.4.0/leads7-15-a-lock-of-under-a-second.md)
+- [console-control-8: an unacknowledged NOT isolated had no banner once it had ended](in-0.4.0/console-control-8-no-banner-for-an-ended-alarm.md)
+- [guards-5: many stops of a large group held up a NOT isolated for 20 s](in-0.4.0/guards-5-many-stops-held-up-a-not-isolated.md)
+- [K30: after a power cut of the fleet, nobody was told that crews might be overdue](in-0.4.0/K30-overdue-after-a-power-cut.md)
 - [ledger-1, K29, C6: revoking a key made an old drill account for everyone](in-0.4.0/ledger-1-a-drill-accounts-for-a-fire.md)
 - [ledger-5, K18, B4: a lock that waited in a stall did not undo a sighting](in-0.4.0/ledger-5-a-lock-dated-before-a-sighting.md)
 - [ledger-6: a roll call from a cut vanished if its starter had been removed](in-0.4.0/ledger-6-a-roll-call-whose-key-had-ended.md)

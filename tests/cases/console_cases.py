@@ -720,11 +720,15 @@ def an_alarm_sounds_and_is_in_the_title_until_a_passkey_acknowledges_it(site):
     phone.says("#state", "Live")
     phone.tap("#silence")
     phone.check("expected silence, with the title unchanged", lambda: not is_sounding() and "ALARM" in title())
+    site.run("lock-on T1 @cy")
+    phone.check("expected a further person to sound it again", is_sounding)
+    phone.tap("#silence")
+    phone.check("expected silence again", lambda: not is_sounding())
     site.run("lockout T2 @sam", "dispatch T2 C4 @sam", "isolated T2 --no-longer")
     phone.check("expected a new alarm to sound again", lambda: is_sounding() and title().startswith("(2) ALARM"))
 
     phone.tab("alarms")
-    phone.says("#raised", "T1 is NOT ISOLATED. Crew: C3.")
+    phone.says("#raised", "T1 is NOT ISOLATED. People: cy. Crew: C3.")
     phone.devtools("Emulation.setDeviceMetricsOverride", width=320, **screen)
     phone.offers("Acknowledge the alarm on T2")
     for turbine in "T1", "T2":

@@ -175,6 +175,18 @@ def a_barred_turbine_with_no_lockout_is_listed_and_drawn(site):
     phone.check("an old view draws no turbine as free", lambda: phone.evaluate(drawn, "free") == 0, "#map-rest")
 
 
+def not_isolated_that_has_ended_keeps_a_banner_until_someone_acknowledges_it(site):
+    phone = site.open()
+    site.make_safe()
+    site.run("lock-on T1 @cy", "isolated T1 --no-longer", "lock-off T1 @cy", "clear C3 @sam")
+    phone.reload()
+    phone.says("#alarms", "Nobody has acknowledged an alarm that has ended")
+    phone.says("#alarms", "T1 is NOT ISOLATED. People: cy.")
+    (alarm,) = [it["id"] for it in site.get("alarms")["raised"] if it["needs_acknowledgement"]]
+    site.run(f"acknowledge {alarm} @cat")
+    phone.check("expected the banner to go", lambda: "Nobody has acknowledged" not in phone.text("#alarms"))
+
+
 def thirty_rows_fit_a_wide_screen_and_no_badge_is_cut_off_on_any(site):
     phone = site.open(register=False)
     for n in range(1, 41):
@@ -294,6 +306,7 @@ CASES = [
     no_filter_that_is_out_of_sight_hides_people_in_a_roll_call,
     a_technicians_phone_opens_on_their_turbine_and_their_next_step,
     a_barred_turbine_with_no_lockout_is_listed_and_drawn,
+    not_isolated_that_has_ended_keeps_a_banner_until_someone_acknowledges_it,
     thirty_rows_fit_a_wide_screen_and_no_badge_is_cut_off_on_any,
     a_failed_not_isolated_ends_once_it_is_said_again_and_no_request_outlasts_a_sign_out,
     a_key_is_found_at_any_member,

@@ -55,6 +55,8 @@ def alarm(trial):
 
     say(False)
     expect("after NOT isolated", ended=False, pages=True)
+    # A signature for a report that is still pending at its node covers that report only until it is ordered.
+    dark.get("/v1/alarms")
     with alone(trial, [dark]):
         with stopped([dark]):
             pass

@@ -127,6 +127,10 @@ fn subject(
             Subject { grant: Some(grant), of: kind_of_grant(), due_in_s, ..none }
         }
         Decision::RenewPermit { lockout } => Subject { lockout: Some(lockout), ..none },
+        Decision::Close(signed) => {
+            let changes = signed.declaration.words();
+            Subject { person: Some(signed.person), changes, ..none }
+        }
         Decision::Clear { dispatch } => Subject { dispatch: Some(dispatch), ..none },
         Decision::Release { lockout } => Subject { lockout: Some(lockout), ..none },
         Decision::LockOn { lockout, person } => {

@@ -8,7 +8,7 @@ use tidewatch_fleet::{Evidence, Hash, Rules, codec};
 use crate::edition::Edition;
 use crate::{
     Act, Amendment, Approved, Doubt, Forward, Hold, PersonalKey, Proposal, Recall, Refusal,
-    Restore, Safeguard, Void, Vouch, is_same_name,
+    Restore, Safeguard, SignedDeclaration, Void, Vouch, is_same_name,
 };
 
 /// Whoever asked to free a turbine is still at the screen for about this long.
@@ -136,6 +136,8 @@ pub enum Decision {
     },
     /// A safeguard that stood at its author, and that a refounding left out.
     Reinstate(Box<Safeguard>),
+    /// A person's acknowledgement of an incident, which any member may bring.
+    Close(Box<SignedDeclaration>),
 }
 
 /// Which turbine a retraction is about.
@@ -238,6 +240,7 @@ impl Decision {
             Decision::Extend { .. } => "extend",
             Decision::RenewPermit { .. } => "renew_permit",
             Decision::Reinstate(_) => "reinstate",
+            Decision::Close(_) => "close",
         }
     }
 
@@ -248,7 +251,7 @@ impl Decision {
         let has_no_groups = |it: &Amendment| it.turbines.iter().all(|row| row.groups.is_empty());
         match self {
             _ if edition >= Edition::Rules9 => true,
-            Reinstate(_) => false,
+            Reinstate(_) | Close(_) => false,
             _ if self.amendment().is_some_and(Amendment::needs_rules_9) => false,
             _ if edition >= Edition::Rules8 => true,
             StopWork { .. } | Resume { .. } | LockoutGroup { .. } => false,
@@ -385,7 +388,8 @@ impl Decision {
             | Restore(_)
             | Void(_)
             | Doubt(_)
-            | Reinstate(_) => None,
+            | Reinstate(_)
+            | Close(_) => None,
         }
     }
 

@@ -16,6 +16,7 @@ mod declaration;
 mod edition;
 mod entry;
 mod grown;
+mod incidents;
 mod isolation;
 mod ledger;
 mod lockouts;
@@ -52,6 +53,7 @@ pub use declaration::{
     SignedDeclaration, Topic,
 };
 pub use entry::{Boarding, Entry, Leaf, Scope};
+pub use incidents::{Barred, Cause, Closed, Incident, Mark};
 pub use isolation::{Basis, Isolation, PROVED_DEAD_MAX, ProvedDead};
 pub use ledger::deadlines::{deadlines, judging_time};
 pub use ledger::rules5::Recall;

@@ -227,6 +227,8 @@ pub enum Refusal {
          `tidewatch register apply`"
     )]
     GroupUnfinished { name: String },
+    #[error("it acknowledges no open incident as that stands now")]
+    NoSuchIncident,
 }
 
 impl Refusal {
@@ -308,6 +310,7 @@ impl Refusal {
             Refusal::GroupLocked { .. } => "group_locked",
             Refusal::NeedsRules9 => "needs_rules_9",
             Refusal::GroupUnfinished { .. } => "group_unfinished",
+            Refusal::NoSuchIncident => "no_such_incident",
         }
     }
 

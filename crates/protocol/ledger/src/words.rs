@@ -114,6 +114,7 @@ fn decision(edition: Edition, request: &Request, on: &str) -> Vec<String> {
         Decision::Extend { .. } => format!("The work on {on} goes on, and is NOT overdue."),
         Decision::Expel(_)
         | Decision::RenewPermit { .. }
+        | Decision::Close(_)
         | Decision::Motion(_)
         | Decision::Vouch(_)
         | Decision::Announce(_)

@@ -37,8 +37,8 @@ pub use io::{
 };
 pub use log::{Record, Recovered, StartError, first_record};
 pub use node::{
-    Boot, ClockStep, Config, Contact, Contradiction, Isolation, Known, LeftOut, Node, State,
-    Status, early_lock_mark,
+    Boot, ClockStep, Config, Contact, Contradiction, Happenings, Isolation, Known, LeftOut, Node,
+    RiskyLock, State, Status, early_lock_mark,
 };
 pub use proposals::ProposeError;
 pub use provenance::LastDisks;

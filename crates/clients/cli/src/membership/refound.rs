@@ -336,6 +336,12 @@ fn adopt(refounding: &Refounding, folder: &Folder, abandon: bool) -> Result<()> 
     drop((databases, archive));
     Log::claim(&data.join(disk::DECISION_LOG), &records)?;
     disk::Segments::at(&folder.data()).link_into(&disk::Segments::at(data))?;
+    // The new ledger lacks the incidents of rules 8, and those of any decisions that are left out.
+    for list in disk::ALARM_LISTS {
+        if let Ok(alarms) = std::fs::read(folder.data().join(list)) {
+            files::write(&data.join(list), alarms)?;
+        }
+    }
     files::write_json(&swap.genesis, &new)?;
     if !is_in {
         let act = if roster.active(node.me()).is_some() { "rotate" } else { "readmit" };

@@ -2,33 +2,38 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::sse::{Event, Sse};
 use futures_util::{Stream, StreamExt, stream};
 use serde::Serialize;
+use tidewatch_alarms::Annunciator;
 use tidewatch_api_types::record::name;
 use tidewatch_api_types::{AlarmsState, DeclarationDraft, HEARTBEAT, RaisedAlarm};
 use tidewatch_ledger::Says;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::access::{Proposer, authenticate};
-use super::annunciator::{Annunciator, occurrence_name};
 use super::extract::{Json, Path, Query};
 use super::freshness::{Staleness, Tense};
 use super::{Api, Problem};
 
 /// With a passkey's signature, an acknowledgement must fit one value of observed state.
 const ABOUT_CHARS_MAX: usize = 500;
+/// For a pending report to be ordered. A signature for it would otherwise cover it only until then.
+const ORDER_WAIT: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// One client of the stream.
 struct Follower {
     api: Api,
     headers: HeaderMap,
     changes: watch::Receiver<Annunciator>,
-    sent: BTreeMap<String, RaisedAlarm>,
+    sent: BTreeMap<String, Arc<RaisedAlarm>>,
     _counted: watch::Receiver<()>,
 }
 
@@ -64,7 +69,10 @@ impl Follower {
         let node = self.api.node.with(|node, _, _| name(node.latest_roster(), node.me())).await?;
         let annunciator = self.changes.borrow_and_update();
         let news = annunciator.raised().filter(|it| self.sent.get(&it.id) != Some(it));
-        let mut events = Vec::from_iter(news.map(|it| event("alarm", it)));
+        let mut news = Vec::from_iter(news);
+        // A NOT isolated must not wait behind the long lists of many stops.
+        news.sort_by_key(|it| it.kind);
+        let mut events = Vec::from_iter(news.into_iter().map(|it| event("alarm", it)));
         events.push(event("state", &AlarmsState { node, current: annunciator.is_current() }));
         self.sent = annunciator.raised().map(|it| (it.id.clone(), it.clone())).collect();
         Ok(events)
@@ -77,7 +85,7 @@ fn event(name: &str, data: &impl Serialize) -> Event {
 
 /// Draft an acknowledgement of a raised alarm, for a person to sign.
 ///
-/// Post the signed draft to `/v1/declarations`. It covers this occurrence alone, and works in a cut.
+/// Post the signed draft to `/v1/declarations`. It covers only the reports and people that the alarm has now, and works in a cut.
 #[utoipa::path(
     post, path = "/v1/alarms/{id}/acknowledgement", tag = "fleet",
     params(("id" = String, Path, description = "The `id` of a raised alarm")),
@@ -88,10 +96,17 @@ pub async fn acknowledgement(
     _: Proposer,
     Path(id): Path<String>,
 ) -> Result<Json<DeclarationDraft>, Problem> {
-    let alarm = api.pages.raised().into_iter().find(|it| it.id == id);
+    let deadline = Instant::now() + ORDER_WAIT;
+    while api.pages.annunciator.borrow().awaits_the_order(&id) && Instant::now() < deadline {
+        sleep(LOOK_EVERY).await;
+    }
+    let alarm = {
+        let annunciator = api.pages.annunciator.borrow();
+        annunciator.get(&id).cloned().zip(annunciator.receipt(&id))
+    };
     let unknown =
         || Problem::not_found(format!("this node has raised no alarm {id}. /v1/alarms lists them"));
-    let alarm = alarm.ok_or_else(unknown)?;
+    let (alarm, receipt) = alarm.ok_or_else(unknown)?;
     if !alarm.needs_acknowledgement {
         let detail = match &alarm.acknowledged {
             Some(it) => format!("{} acknowledged that alarm at {}", it.by, it.at),
@@ -100,6 +115,6 @@ pub async fn acknowledgement(
         return Err(Problem::new(StatusCode::CONFLICT, "needs_no_acknowledgement", detail));
     }
     let about = format!("{:.ABOUT_CHARS_MAX$} Raised at {:.0}.", alarm.summary, alarm.raised_at.0);
-    let says = Says::Acknowledgement { alarm: occurrence_name(&alarm), about };
-    api.draft_declaration(says, Some(alarm.raised_at.into())).await
+    let says = Says::Acknowledgement { alarm: receipt, about };
+    api.draft_declaration(says, None).await
 }

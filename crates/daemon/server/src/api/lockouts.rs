@@ -213,9 +213,9 @@ fn whereabouts(node: &Node, now: Now, name: &str, aboard: bool) -> Option<Wherea
         aboard,
         other_parts: Vec::new(),
         crew: person.crew.clone(),
-        vessel: vessel.map(|vessel| super::alarms::contact_with(node, now, vessel)),
+        vessel: vessel.map(|vessel| tidewatch_alarms::contact_with(node, now, vessel)),
         last_signed: last.map(|(time, _)| time.into()),
-        last_signed_at: last.map(|(_, member)| super::alarms::contact_with(node, now, member)),
+        last_signed_at: last.map(|(_, member)| tidewatch_alarms::contact_with(node, now, member)),
     })
 }
 

@@ -15,6 +15,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use serde_json::json;
+use tidewatch_alarms::{Survey, is_unsure};
 use tidewatch_api_types::AlarmKind;
 use tidewatch_fleet::Standing;
 use tidewatch_host::clock;
@@ -26,8 +27,9 @@ use tidewatch_observed::Progress;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::timeout;
 
+use super::isolation_state::isolation_state;
 use super::vitals::{self, Vitals};
-use super::{Api, LAN, LinkPath, NodeState, Paths, Problem, alarms, paging};
+use super::{Api, LAN, LinkPath, NodeState, Paths, Problem};
 use crate::runtime::Glance;
 
 /// Finest around the seconds that a decision takes on satellite links. The last ones are for cuts.
@@ -62,13 +64,12 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
     scrape.gauge("rules", "The rules that the fleet judges by", vitals.rules.into());
     let is_live = vitals.status.state == tidewatch_node::State::Live;
     let alarms = api.node.with(move |node, now, _| {
-        let all = alarms::standing(node, now);
-        let is_current = is_live && !alarms::is_unsure(node, now);
+        let all = Survey::of(node, now, isolation_state);
+        let is_current = is_live && !is_unsure(node, now);
         let isolation = node.isolation(now);
         let is_unknown = |it: &_| matches!(isolation(it), Isolation::Unknown { .. });
         let unknown = node.ledger().lockouts().filter(|it| is_unknown(it)).count();
-        let unordered = alarms::count_unordered(node, &all);
-        (is_current, all.len(), paging::by_id(node, now, &all), unordered, unknown)
+        (is_current, all.count(), all.by_id(node, &[]), all.count_unordered(node), unknown)
     });
     // An old count could hide an alarm, so a stuck node gives none.
     if let Ok(alarms) = timeout(vitals::WAIT_MAX, alarms).await {
@@ -85,7 +86,7 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
         scrape.add_alarms(
             "alarm",
             "1 for each alarm that stands",
-            by_id.iter().map(|(id, it)| (it.kind, id)),
+            by_id.iter().filter(|it| !it.1.has_ended).map(|(id, it)| (it.kind, id)),
         );
         let help = "Alarms of a NOT isolated or a stop of work that is pending here";
         scrape.gauge("alarms_unordered", help, unordered as f64);

@@ -6,7 +6,6 @@
 pub mod access;
 mod alarm_stream;
 mod alarms;
-mod annunciator;
 mod asked;
 mod boarding;
 mod body;

@@ -3,29 +3,25 @@
 //! Clients and Prometheus look only now and then. So the node looks every second and at each NOT isolated,
 //! and keeps what its [`Annunciator`] makes of that on its disk.
 
-use std::collections::BTreeMap;
+mod saved;
+
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use serde_json::json;
-use tidewatch_api_types::record::name;
-use tidewatch_api_types::{Acknowledged, Alarm, AlarmKind, RaisedAlarm};
-use tidewatch_fleet::{Hash, Now, Timestamp};
-use tidewatch_ledger::{Decision, Declared, Says, Topic};
-use tidewatch_node::presence::vessels_of;
-use tidewatch_node::{Isolation, Node, State};
+use tidewatch_alarms::{Annunciator, Look};
+use tidewatch_api_types::RaisedAlarm;
+use tidewatch_ledger::{Decision, Request, SignedDeclaration, Topic};
 use tidewatch_storage::folder::Folder;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::annunciator::{Annunciator, Look, Saved, Sight, Standing};
+use self::saved::Saved;
 use super::declarations::own_name;
-use super::{Api, Problem, alarms, stops};
+use super::isolation_state::isolation_state;
+use super::{Api, Problem};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// A node that has been up for this long, and is still cut off, is not just starting.
-const STARTED_AFTER: Duration = Duration::from_secs(20);
 
 /// The node's raised alarms.
 #[derive(Clone)]
@@ -35,17 +31,20 @@ pub struct Pages {
     /// Each client of the stream holds one of its receivers.
     pub followers: watch::Sender<()>,
     disk: Arc<Mutex<Saved>>,
+    /// Held during a look, so that looks are noted in order.
+    looking: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Pages {
     pub fn open(folder: &Folder) -> Pages {
         let (disk, saved) = Saved::open(&folder.data());
         let disk = Arc::new(Mutex::new(disk));
-        Pages { annunciator: watch::Sender::new(saved), followers: Default::default(), disk }
+        let (followers, looking) = Default::default();
+        Pages { annunciator: watch::Sender::new(saved), followers, disk, looking }
     }
 
     pub fn raised(&self) -> Vec<RaisedAlarm> {
-        self.annunciator.borrow().raised().cloned().collect()
+        self.annunciator.borrow().raised().map(|it| RaisedAlarm::clone(it)).collect()
     }
 
     /// Whether anything turns on the node's being sure of its alarms. To find that out holds up the votes.
@@ -53,93 +52,34 @@ impl Pages {
         !self.followers.is_closed()
             || self.annunciator.borrow().raised().any(|it| it.ended_at.is_none())
     }
-
-    fn change(&self, change: impl FnOnce(&mut Annunciator)) {
-        self.annunciator.send_if_modified(|it| {
-            let (was_current, before) = (it.is_current(), Vec::from_iter(it.raised().cloned()));
-            change(it);
-            it.is_current() != was_current || !it.raised().eq(&before)
-        });
-    }
 }
 
-/// Alertmanager pages once for each set of labels. So an alarm has an id that is the same at every node while
-/// the alarm stands, and that no other alarm has. A turbine's crews share theirs.
-pub fn by_id(node: &Node, now: Now, alarms: &[Alarm]) -> BTreeMap<String, Standing> {
-    let mut all = BTreeMap::<String, Standing>::new();
-    if alarms.is_empty() {
-        return all;
-    }
-    let (ledger, isolation, retracted) =
-        (node.ledger(), node.isolation(now), node.being_retracted());
-    for alarm in alarms {
-        let lockout = ledger.lockout_on(&alarm.turbine).filter(|it| Some(it.id) == alarm.lockout);
-        let is_barred = lockout.is_some_and(|it| isolation(it) == Isolation::NotIsolated);
-        let (cause, latches) = match alarm.kind {
-            // A first word that is still to come must not hide a NOT isolated.
-            AlarmKind::NotIsolated => (json!([alarm.lockout, is_barred]), is_barred),
-            AlarmKind::Unheeded => (json!([alarm.turbine, alarm.since]), true),
-            AlarmKind::MassBar => (json!(alarm.member), true),
-            AlarmKind::WorkStopped => (json!(alarm.stop), false),
-            AlarmKind::StopRefused => (json!([alarm.turbine, alarm.since]), true),
-            AlarmKind::StrayLock => (json!([alarm.lockout, alarm.people]), false),
-            _ => (json!([alarm.lockout, alarm.vessel]), false),
-        };
-        let id = Hash::of("alarm", &json!([alarm.kind, cause]).to_string()).to_string();
-        let stop = alarm.stop.and_then(|id| stops::find(node, id));
-        let out = stop.as_ref().map_or(Vec::new(), |(stop, _)| stops::still_out(ledger, stop));
-        let vessels = lockout.iter().chain(&out).flat_map(|it| vessels_of(ledger, it));
-        let standing = all.entry(id[..12].into()).or_insert_with(|| Standing {
-            kind: alarm.kind,
-            turbine: alarm.turbine.clone(),
-            crews: out.iter().filter_map(|it| it.aboard().crew).collect(),
-            people: Vec::new(),
-            vessels: match &alarm.vessel {
-                Some(dark) => vec![dark.clone()],
-                None => vessels.map(|it| name(ledger.roster(), it)).collect(),
-            },
-            detail: alarm.detail.clone(),
-            // Nobody can sign in a trial fleet.
-            latches: latches && ledger.register().is_some(),
-            mark: match alarm.kind {
-                AlarmKind::NotIsolated => {
-                    lockout.filter(|it| it.is_barred()).and_then(|it| it.retraction)
-                }
-                AlarmKind::StrayLock
-                | AlarmKind::Overdue
-                | AlarmKind::Unheeded
-                | AlarmKind::StopRefused => alarm.since.map(|it| Timestamp::from(it).0),
-                // No hold comes back.
-                AlarmKind::Held => Some(0),
-                AlarmKind::IsolationUnknown
-                | AlarmKind::VesselDark
-                | AlarmKind::MassBar
-                | AlarmKind::WorkStopped => None,
-            },
-            is_pending: alarm.kind == AlarmKind::NotIsolated
-                && lockout.is_some_and(|it| retracted.contains(&it.id))
-                || stop.is_some_and(|(_, is_pending)| is_pending),
+impl Api {
+    /// It runs to its end even if its caller goes away, since the node tells of a short alarm only once.
+    pub(super) async fn look_at_alarms(&self) -> Result<(), Problem> {
+        let Api { node, pages, .. } = self.clone();
+        let look = tokio::spawn(async move {
+            let _turn = pages.looking.lock().await;
+            let must_be_sure = pages.must_be_sure();
+            let look =
+                node.with(move |node, now, _| Look::at(node, now, must_be_sure, isolation_state));
+            let look = look.await?;
+            pages.annunciator.send_if_modified(|it| it.note(&look));
+            Ok(())
         });
-        // A stray's alarm has the crew that was sent, which may not be the stray's.
-        standing.crews.extend(alarm.crew.clone().filter(|_| alarm.kind != AlarmKind::StrayLock));
-        standing.people.extend(alarm.people.iter().cloned());
+        look.await.unwrap_or(Ok(()))
     }
-    all
-}
 
-fn look(node: &Node, now: Now, must_be_sure: bool) -> Look {
-    let sight = match node.state(now) {
-        State::Live if !must_be_sure || alarms::is_unsure(node, now) => Sight::Live,
-        State::Live => Sight::Sure,
-        State::Isolated if now.uptime >= STARTED_AFTER => Sight::CutOff,
-        _ => Sight::CatchingUp,
-    };
-    let has_news = || !node.being_retracted().is_empty() || !node.pending_stops().is_empty();
-    let standing = match sight == Sight::CatchingUp && !has_news() {
-        true => BTreeMap::new(),
-        false => by_id(node, now, &alarms::standing(node, now)),
-    };
-    Look { standing, sight, uptime: now.uptime, proven: node.proven(), time: node.alarm_time(now) }
+    /// Takes a declaration that has just been saved. If it acknowledges an incident, the order gets it too.
+    ///
+    /// The node refuses that if the incident has grown or is closed. Readers go by the declaration in any case.
+    pub(super) async fn close_incident(&self, signed: SignedDeclaration) -> Result<(), Problem> {
+        if Annunciator::closes_an_incident(&signed.declaration.says) {
+            let request = Request::by("tidewatch", Decision::Close(signed.into()));
+            self.node.with(|node, now, out| _ = node.propose(now, request, None, out)).await?;
+        }
+        Ok(())
+    }
 }
 
 pub async fn follow(api: Api) -> Result<(), Problem> {
@@ -147,10 +87,8 @@ pub async fn follow(api: Api) -> Result<(), Problem> {
     tokio::spawn(follow_acknowledgements(api.clone()));
     let mut ordered = api.node.ordered();
     loop {
-        let must_be_sure = api.pages.must_be_sure();
-        let look = api.node.with(move |node, now, _| look(node, now, must_be_sure)).await?;
-        api.pages.change(|it| it.note(&look));
-        // A NOT isolated can be answered in less time than there is between two looks.
+        api.look_at_alarms().await?;
+        // A NOT isolated must not wait for the next look.
         let retraction = async {
             loop {
                 match ordered.recv().await {
@@ -174,45 +112,25 @@ async fn follow_acknowledgements(api: Api) {
     let mut changes = api.pages.annunciator.subscribe();
     while changes.wait_for(|it| it.raised().any(|it| it.needs_acknowledgement)).await.is_ok() {
         if let Ok(found) = api.declared_at_a_glance(Topic::Acknowledgements).await {
-            api.pages
-                .change(|it| found.all.iter().for_each(|signed| acknowledge(it, &own, signed)));
+            api.pages.annunciator.send_if_modified(|it| {
+                found.all.iter().filter(|signed| it.acknowledge(&own, signed)).count() > 0
+            });
         }
         sleep(LOOK_EVERY).await;
-    }
-}
-
-/// A node that did not know the time raised its alarm by its wall clock. No other node can tell which occurrence that was.
-fn acknowledge(annunciator: &mut Annunciator, own: &str, signed: &Declared) {
-    let Declared { says: Says::Acknowledgement { alarm, .. }, node, .. } = signed else { return };
-    let it = Acknowledged { by: signed.person.clone(), at: signed.at.into(), node: node.clone() };
-    if node == own {
-        annunciator.acknowledge_own(alarm, &it);
-    }
-    if !signed.is_undated {
-        annunciator.acknowledge(alarm, it);
     }
 }
 
 /// The disk may hang or be full, and no look waits for it.
 async fn save(Pages { annunciator, disk, .. }: Pages) {
     let mut changes = annunciator.subscribe();
-    let mut saved = Vec::from_iter(changes.borrow().raised().cloned());
+    changes.mark_changed();
     drop(annunciator);
-    loop {
-        let (latest, disk) = (changes.borrow_and_update().clone(), disk.clone());
-        if !latest.raised().eq(&saved) {
-            let shown = latest.raised().cloned().collect();
-            let save = move || disk.lock().expect("saving does not panic").save(&latest);
-            match tokio::task::spawn_blocking(save).await {
-                Ok(Ok(())) => saved = shown,
-                _ => {
-                    sleep(LOOK_EVERY).await;
-                    continue;
-                }
-            }
-        }
-        if changes.changed().await.is_err() {
-            return;
+    while changes.changed().await.is_ok() {
+        let (latest, disk) = (changes.borrow_and_update().only(|_| true), disk.clone());
+        let save = move || disk.lock().expect("saving does not panic").save(&latest);
+        if !matches!(tokio::task::spawn_blocking(save).await, Ok(Ok(()))) {
+            sleep(LOOK_EVERY).await;
+            changes.mark_changed();
         }
     }
 }

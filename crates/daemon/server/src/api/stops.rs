@@ -1,21 +1,15 @@
 //! Stops of work and groups, as clients are told of them. The node decides what is safe, and this only says why not.
 
-use std::collections::BTreeSet;
-
 use axum::http::StatusCode;
-use tidewatch_api_types::record::name;
-use tidewatch_api_types::text::{short, some_of};
-use tidewatch_api_types::{Alarm, AlarmKind, Group, Obstacle, Part, Stop, area};
-use tidewatch_fleet::{Hash, MemberId, Now};
-use tidewatch_ledger::{self as ledger, Decision, Hold, Ledger, Lockout, Refusal, Unheeded};
+use tidewatch_api_types::text::short;
+use tidewatch_api_types::{Group, Obstacle, Part, Stop};
+use tidewatch_fleet::Now;
+use tidewatch_ledger::{self as ledger, Decision, Ledger, Lockout, Refusal};
 use tidewatch_node::{Isolation, Node};
 
 use super::Problem;
 use super::register::explain;
 use super::short_id::ShortId;
-
-/// A pager's line has room for these. The table of lockouts has the rest.
-const TURBINES_NAMED: usize = 12;
 
 /// Each with whether it is pending.
 fn held(node: &Node) -> impl Iterator<Item = (ledger::Stop, bool)> {
@@ -92,63 +86,5 @@ pub(super) fn resume(node: &Node, given: &ShortId) -> Result<Decision, Problem> 
         )),
         [] => Err(explain(Refusal::NoSuchStop, None)),
         _ => Err(Problem::unprocessable("ambiguous_id", "several ids start so: give more digits")),
-    }
-}
-
-/// The lockouts under this stop that have a crew or a lock.
-pub(super) fn still_out<'a>(ledger: &'a Ledger, stop: &ledger::Stop) -> Vec<&'a Lockout> {
-    ledger
-        .lockouts()
-        .filter(|it| super::alarms::is_manned(it) && ledger.is_under(it, stop))
-        .collect()
-}
-
-/// With whether it is pending.
-pub(super) fn find(node: &Node, id: Hash) -> Option<(ledger::Stop, bool)> {
-    held(node).find(|(it, _)| it.id == id)
-}
-
-/// One alarm for each stop, however many turbines it covers: a fleet's stop must not page 400 times.
-pub(super) fn alarms(node: &Node) -> impl Iterator<Item = Alarm> {
-    let ledger = node.ledger();
-    let evacuations = held(node).filter_map(|held| {
-        let out = still_out(ledger, &held.0);
-        let turbines = Vec::from_iter(out.iter().map(|it| &it.turbine));
-        let grants = Vec::from_iter(out.iter().flat_map(|it| it.as_holds()));
-        let people = BTreeSet::from_iter(grants.iter().filter_map(Hold::person).cloned());
-        let (stop, named) = (shown(held), some_of(&turbines, TURBINES_NAMED));
-        (!out.is_empty()).then(|| Alarm {
-            kind: AlarmKind::WorkStopped,
-            turbine: area(stop.group.as_deref()),
-            lockout: None,
-            crew: None,
-            people: Vec::from_iter(people),
-            vessel: None,
-            stop: Some(stop.id),
-            member: None,
-            since: Some(stop.since),
-            detail: format!("{} People are still recorded on {named}.", stop.in_words()),
-        })
-    });
-    evacuations.chain(ledger.refused_stops().map(|(member, it)| refused(ledger, member, it)))
-}
-
-fn refused(ledger: &Ledger, member: MemberId, refused: &Unheeded) -> Alarm {
-    let Unheeded { turbine: area, speaker, refusal, position, since, .. } = refused;
-    let (member, code) = (name(ledger.roster(), member), refusal.code());
-    Alarm {
-        kind: AlarmKind::StopRefused,
-        turbine: area.clone(),
-        lockout: None,
-        crew: None,
-        people: Vec::new(),
-        vessel: None,
-        stop: None,
-        detail: format!(
-            "WORK IS NOT STOPPED in {area}. {speaker} at {member} asked for that, but it was refused as {code}, at \
-             position {position}. Call them, and stop work again."
-        ),
-        member: Some(member),
-        since: Some((*since).into()),
     }
 }

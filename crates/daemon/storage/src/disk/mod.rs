@@ -29,6 +29,8 @@ pub use starts::{Listed, Starts};
 pub use writer::Writer;
 
 pub const DECISION_LOG: &str = "decisions.log";
+/// The alarms that a node has raised: those that have changed lately, and the closed ones.
+pub const ALARM_LISTS: [&str; 2] = ["alarms.json", "alarms-closed.json"];
 pub const OBSERVED_LOG: &str = "observed.log";
 pub const OBSERVED_HISTORY: &str = "observed-history";
 /// It is worked out from the history, and may be deleted at any time.

@@ -12,8 +12,8 @@ use crate::once::repeats::Bars;
 use crate::premise::Part;
 use crate::work::{self, Case, LISTED_TURBINES_MAX};
 use crate::{
-    Act, Decision, Doubt, Entry, Forward, Lockout, Motion, Owner, Proposal, Refusal, Request,
-    Restore, UnverifiedProposal, Vouch,
+    Act, Closed, Decision, Doubt, Entry, Forward, Lockout, Motion, Owner, Proposal, Refusal,
+    Request, Restore, UnverifiedProposal, Vouch,
 };
 
 /// What granting a decision would do.
@@ -27,6 +27,8 @@ pub(super) enum Effect {
     Restore(Hash),
     /// The proposal that it encloses is refused, in the next entry.
     Withdrawal,
+    /// With the subject of its incident.
+    Close(Hash, Closed),
 }
 
 impl Ledger {
@@ -57,6 +59,7 @@ impl Ledger {
             dates.filter(|&made| made <= time.after(LEAD_MAX)).fold(time, Timestamp::max)
         } else {
             self.set_time(Setting::at(self.agreed_time), Edition::of(self.roster()));
+            self.note_outage();
             self.agreed_time
         };
         let (before, mut entries) = (self.begin_head(time), Vec::new());
@@ -491,6 +494,7 @@ impl Ledger {
             }
             Ok(Effect::SetTime(to)) => self.time_to_set = Some(to),
             Ok(Effect::Restore(hold)) => self.work.restored.insert(hold, case.author),
+            Ok(Effect::Close(subject, closed)) => self.close_incident(subject, closed),
             Err(Refusal::FalseEvidence) => _ = self.membership.discredited.insert(case.author),
             Ok(Effect::Withdrawal) | Err(_) => {}
         }
@@ -508,6 +512,7 @@ impl Ledger {
             scope.turbine.as_ref().and_then(|it| self.work.boarding(it, position, case));
         let entry = Entry { position, proposal: proposal.clone(), agreed_time, refusal, scope };
         self.order.push(entry.hash());
+        self.note_incidents(&entry);
         Some(entry)
     }
 
@@ -525,6 +530,7 @@ impl Ledger {
                 true => Ok(Effect::Restore(restore.hold().id)),
                 false => Err(Refusal::TooManyLockouts),
             },
+            Decision::Close(it) => self.closing(it).map(|(it, by)| Effect::Close(it, by)),
             Decision::Vouch(vouch) => Ok(Effect::Vouch(vouch.clone())),
             Decision::Motion(approved) => {
                 let effect = self.enact(&approved.motion.act, case)?;

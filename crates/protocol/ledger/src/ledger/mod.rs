@@ -16,6 +16,7 @@ use tidewatch_fleet::{
 };
 
 use crate::edition::Edition;
+use crate::incidents::Unkept;
 use crate::membership::{Expulsion, Membership};
 use crate::merkle::Peaks;
 use crate::once::watermarks::{Watermarks, has_its_marks};
@@ -35,7 +36,7 @@ pub const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ledger {
-    work: Work,
+    pub(crate) work: Work,
     fleet: Hash,
     order: Peaks,
     agreed_time: Timestamp,
@@ -47,6 +48,8 @@ pub struct Ledger {
     /// Only while a head is judged: the time that a motion in it has set.
     #[serde(skip)]
     time_to_set: Option<time::Setting>,
+    #[serde(skip)]
+    pub(crate) unkept: Unkept,
 }
 
 impl Ledger {
@@ -82,6 +85,7 @@ impl Ledger {
             watermarks,
             under_rules_5: None,
             time_to_set: None,
+            unkept: Unkept::default(),
         })
     }
 
@@ -136,6 +140,7 @@ impl Ledger {
             watermarks,
             under_rules_5,
             time_to_set: _,
+            unkept: _,
         } = self;
         let rest = (fleet, order, agreed_time, membership, vouches, watermarks, under_rules_5);
         match work.register {

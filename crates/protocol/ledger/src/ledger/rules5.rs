@@ -176,6 +176,7 @@ impl super::Ledger {
             watermarks: old.watermarks,
             under_rules_5: Some(Arc::new([register.into(), rest.into()])),
             time_to_set: None,
+            unkept: Default::default(),
         })
     }
 

@@ -135,7 +135,7 @@ impl Lockout {
     }
 
     /// The crews that are on it or may be, each by its dispatch or its hold.
-    pub(super) fn crews(&self) -> impl Iterator<Item = (Hash, &String)> {
+    pub(crate) fn crews(&self) -> impl Iterator<Item = (Hash, &String)> {
         let held = self.holds.iter().filter_map(|it| Some((it.id, it.crew()?)));
         self.dispatch.iter().map(|it| (it.id, &it.crew)).chain(held)
     }

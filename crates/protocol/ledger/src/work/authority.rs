@@ -323,7 +323,7 @@ impl Work {
             (Resume { stop, .. }, _) => self.stops().all(|it| it.id != *stop),
             // No other try of these can put anyone at risk.
             (Lockout { .. } | LockOn { .. } | Revoke { .. } | OfferKey { .. }, _) => false,
-            (LockoutGroup { .. } | Extend { .. } | RenewPermit { .. }, _) => false,
+            (LockoutGroup { .. } | Extend { .. } | RenewPermit { .. } | Close(_), _) => false,
             // These can't be withdrawn.
             (StopWork { .. }, _) => false,
             (Withdraw(_) | Retraction(_) | Motion(_) | Expel(_) | Vouch(_) | Announce(_), _) => {

@@ -523,6 +523,7 @@ impl Work {
             }
             Decision::Register(amendment) => return self.amend(amendment, case),
             Decision::Withdraw(_)
+            | Decision::Close(_)
             | Decision::Expel(_)
             | Decision::Motion(_)
             | Decision::Vouch(_)

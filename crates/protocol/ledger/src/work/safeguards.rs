@@ -11,6 +11,7 @@ use tidewatch_fleet::{Hash, MemberId, Timestamp};
 
 use super::plants::Plants;
 use super::{Case, SHIFT, Work};
+use crate::incidents::Incidents;
 use crate::ledger::time::Fall;
 use crate::{Decision, Lockout, dispatch_made_with, is_same_name};
 
@@ -23,6 +24,7 @@ pub(crate) struct Safeguards {
     pub(super) signed_aboard: BTreeMap<Hash, MemberId>,
     /// The groups that a change in several parts has yet to finish.
     pub unfinished_groups: BTreeSet<String>,
+    pub incidents: Incidents,
 }
 
 impl Safeguards {

@@ -61,7 +61,7 @@ enum Kind {
 }
 
 impl Unheeded {
-    pub(crate) fn is_a_stop(&self) -> bool {
+    pub fn is_a_stop(&self) -> bool {
         self.kind == Kind::Stop
     }
 }

@@ -56,6 +56,8 @@ pub enum Key<'a> {
     StraysExtent,
     /// The times that one start leaves for the next.
     Times,
+    /// The ledger that the node has jumped from, while it has yet to go through what it skipped.
+    Skipped,
 }
 
 impl Key<'_> {
@@ -85,6 +87,7 @@ impl Key<'_> {
             Key::StraysExtent => vec![SIGNED_EXTENT, b'e'],
             Key::Searched => b"g".into(),
             Key::Times => b"tk".into(),
+            Key::Skipped => b"tj".into(),
             // Archives up to disk 10 may have values under `l`, `t` and `tr`, which nothing reads.
             Key::Held => b"r".into(),
             Key::Unfiled => b"u".into(),

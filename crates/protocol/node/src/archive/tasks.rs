@@ -14,7 +14,7 @@ use tidewatch_ledger::{Certificate, Chain, Entry, KeyHash, Proposal};
 use tidewatch_mesh::fetch::{Receipt, Request, Verdict};
 
 use super::tables::Key;
-use super::{Archive, Keyed, Packed, Search};
+use super::{Archive, Keyed, Packed, Search, Skipped};
 use crate::sync::{Answer, Want};
 use crate::wire::EvidenceItem;
 
@@ -34,6 +34,7 @@ pub enum Task {
     /// Of this node's own proposals, which have been judged.
     Find(Vec<Hash>),
     FindRefusals(Box<Search>),
+    GoThrough(Box<Skipped>),
     /// A client waits for the entry at this position.
     Hurry(u64),
     /// A client waits for all this member's keyed entries up to this position, which is that of one.
@@ -70,6 +71,7 @@ pub enum Report {
     /// Each with whether it was granted.
     Found(Vec<(Hash, bool)>),
     Refusals(Box<Search>),
+    GoneThrough(Box<Skipped>),
     Remembered(String),
     /// The certified order, of this length, does not begin with what this node had ordered.
     Diverged(u64),
@@ -135,6 +137,10 @@ impl Archive {
             Task::FindRefusals(mut search) => {
                 self.go_on_with(&mut search);
                 return Some(Report::Refusals(search));
+            }
+            Task::GoThrough(mut skipped) => {
+                self.go_through(&mut skipped);
+                return Some(Report::GoneThrough(skipped));
             }
             Task::Hurry(position) => self.hurry(position),
             Task::Withhold(position) => self.shown_max = position,

@@ -136,6 +136,8 @@ impl Node {
             if decided.winner.is_head() {
                 self.see_beacon(now, &found, &decided.winner.payload_block);
             }
+            let head = decided.head().map(|_| decided.winner.payload_block.hash().into());
+            self.note_happenings(now, head, &decided.entries);
             decided.entries.iter().for_each(|entry| self.inquiry(now).see_entry(entry));
             for proposal in decided.proposals() {
                 self.inquiry(now).see_ordered(proposal);
@@ -194,6 +196,7 @@ impl Node {
         let is_narrow = self.mesh.is_lean() || self.mesh.is_faded();
         self.inquiry(now).keep_last_rounds(certified.certificate.checkpoint.height, is_narrow);
         self.note_jump(now, &certified.ledger);
+        self.note_skipped(&certified.ledger, out);
         self.adopt(now, certified, out);
         self.rounds.jumped(&self.agreement);
         self.review_accusations(now);

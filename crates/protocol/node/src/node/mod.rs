@@ -3,6 +3,7 @@
 mod alarm_clock;
 mod deciding;
 mod dozing;
+mod happenings;
 mod isolation;
 mod lag;
 mod observing;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use alarm_clock::Boot;
+pub use happenings::{Happenings, RiskyLock};
 pub use isolation::early_locks::early_lock_mark;
 pub use presence::{Contact, Isolation};
 pub use proposing::Known;
@@ -42,6 +44,7 @@ use tidewatch_order::{Clearance, View};
 pub use timekeeping::ClockStep;
 
 use self::alarm_clock::AlarmClock;
+use self::happenings::Lookout;
 use self::isolation::early_locks::EarlyLocks;
 use self::isolation::old_refusals::OldRefusals;
 use self::lag::Lag;
@@ -103,6 +106,7 @@ pub struct Node {
     roll_call: RollCall,
     presence: Presence,
     early_locks: EarlyLocks,
+    lookout: Lookout,
     old_refusals: OldRefusals,
     witness: Witness,
 
@@ -255,6 +259,7 @@ impl Node {
         }
         self.announce_rules(now, out);
         self.repeat_old_refusals(now, out);
+        self.go_through_skipped(now, out);
         self.release_retractions(now);
         self.keep_for_others(now, out);
         self.notice_cut(now);

@@ -10,6 +10,7 @@ use tidewatch_mesh::{Budget, Mesh};
 use tidewatch_order::{Clearance, Fences};
 
 use super::alarm_clock::AlarmClock;
+use super::happenings::Lookout;
 use super::isolation::coverage::coverages_at_start;
 use super::isolation::old_refusals::OldRefusals;
 use super::{Config, Node};
@@ -67,6 +68,7 @@ impl Node {
             dozes_until: Default::default(),
             vouching: Default::default(),
             early_locks: Default::default(),
+            lookout: Lookout::load(&archive),
             presence: Presence::start(coverages, now.wall, seed),
             old_refusals: OldRefusals::of_a_fleet_founded_on(genesis.rules),
             sync: Syncer::new(trust),
@@ -96,6 +98,7 @@ impl Node {
             rng,
         };
         let fences = node.replay(now, records, &mut archive);
+        node.lookout.forget_replayed();
         // The replay ran with no clearance, which says nothing of the disk.
         node.disk = disk;
         let suspect = disk.verdict == Verdict::Unknown;

@@ -158,6 +158,7 @@ impl Node {
             }
             Report::Found(all) => all.into_iter().for_each(|(id, it)| self.resolve(id, it)),
             Report::Refusals(search) => self.old_refusals = OldRefusals::Searching(search),
+            Report::GoneThrough(skipped) => self.take_skipped(skipped, out),
             Report::Diverged(position) => self.log.diverge(position, out),
             Report::Remembered(key) => self.proposals.remembered(&key),
             report => self.sync.reported(

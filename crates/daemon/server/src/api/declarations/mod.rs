@@ -311,9 +311,10 @@ pub async fn declare(
     let signature = signature_of(&signing, declaration.id(fleet), &declaration.words())?;
     let signed = SignedDeclaration { declaration, person, signature };
     let text = serde_json::to_string(&signed).map_err(Problem::invalid)?;
-    let declared = declarers.check(signed).map_err(|it| explain(it, register))?;
+    let declared = declarers.check(signed.clone()).map_err(|it| explain(it, register))?;
     let (id, is_an_end) = (declared.id, matches!(declared.says, Says::EndOfRollCall { .. }));
     let signed_by = api.save_declaration(declared, text).await?;
+    api.close_incident(signed).await?;
     if is_an_end && !only_here {
         let _ = tokio::time::timeout(CLOSING_WAIT, api.close_what_is_over(&own)).await;
     }

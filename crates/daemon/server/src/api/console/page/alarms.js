@@ -14,6 +14,8 @@ import { area, count, someOf, span } from "./words.js";
 const THIN_MARGIN = 0.05;
 /** Of the screen's height. */
 const PINNED_SHARE_MAX = 0.3;
+/** Of more alarms that have ended, a banner names only the turbines. */
+const ENDED_NAMED = 3;
 
 const STATES = {
   live: { kind: "normal", word: "Live" },
@@ -59,6 +61,7 @@ export function showAlarms(trust) {
   // Who is in reach is part of an old view, and what a cut explains is not raised a second time.
   const alarms = [
     ...peopleAtRisk(),
+    endedUnseen(),
     ...stopBanners(),
     unheardWord(),
     !trust.current && oldView(trust),
@@ -117,6 +120,18 @@ function peopleAtRisk() {
       detail: risk === "stop_refused" ? turbines.join(", ") : raised.filter(({ turbine }) => turbine).map(who).join(", "),
     };
   });
+}
+
+/** The board has no trace of an alarm that is over, and a reloaded page makes no sound. */
+function endedUnseen() {
+  const unseen = view.raised.filter((it) => it.ended_at && it.needs_acknowledgement);
+  const turbines = [...new Set(unseen.map(({ turbine }) => turbine))];
+  return unseen.length > 0 && {
+    kind: "danger",
+    brief: `Not acknowledged: ${turbines.length > 2 ? count(turbines.length, "turbine") : turbines.join(", ")}`,
+    headline: `Nobody has acknowledged ${unseen.length > 1 ? `${unseen.length} alarms that have` : "an alarm that has"} ended. See Alarms.`,
+    detail: unseen.length > ENDED_NAMED ? `${someOf(turbines)}.` : unseen.map(({ summary }) => summary).join(" "),
+  };
 }
 
 function unheardWord() {

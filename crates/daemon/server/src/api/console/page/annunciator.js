@@ -15,10 +15,10 @@ import { clock } from "./words.js";
 
 const ROWS_SHOWN = 200;
 
-/** @type {Set<string>} The occurrences that someone at this screen has silenced. A new one sounds again. */
+/** @type {Set<string>} The occurrences that someone at this screen has silenced. A new one sounds again, and so does a further name. */
 let silenced = new Set();
 
-const occurrence = (/** @type {Answer} */ { id, raised_at: at }) => `${id} ${at}`;
+const occurrence = (/** @type {Answer} */ { id, raised_at: at, people, crews }) => JSON.stringify([id, at, people, crews]);
 const raised = () => /** @type {Answer[]} */ (view.raised);
 const unacknowledged = () => raised().filter((it) => it.needs_acknowledgement).sort(gravestFirst);
 const control = (/** @type {string} */ id) => /** @type {HTMLElement} */ (byId(id));

@@ -62,6 +62,7 @@ export function describe(record) {
     case "resume": return `Resume work in ${area(record.group)}`;
     case "extend": return `Give ${record.of === "dispatch" ? `crew ${crew ?? "…"} on` : "the lockout of"} ${turbine} another ${span(record.due_in_s * 1000)}`;
     case "renew_permit": return `Renew the permit for ${turbine}`;
+    case "close": return `${person} acknowledged an alarm: ${record.changes[1]}`;
     case "relieve": return `Crew ${crew} relieves ${record.relieved ?? "the crew"} on ${turbine}`;
     case "clear": return `Clear ${crew ? `crew ${crew}` : "the crew"} from ${turbine}`;
     case "release": return `Release ${turbine}`;
