@@ -30,6 +30,14 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [guards-3: telemetry or one person left no room for a roll call](in-0.4.0/guards-3-no-room-for-a-roll-call.md)
 - [guards-4: a taking back that was dated ahead kept every node from sighting its person](in-0.4.0/guards-4-a-taking-back-dated-ahead.md)
 - [console-control-3: a filter that could not be seen hid the missing](in-0.4.0/console-control-3-a-filter-out-of-sight.md)
+- [leads7-1: a second controller's `true` gave permits for a running turbine](in-0.4.0/leads7-1-a-second-controllers-true.md)
+- [leads7-3: a `false` that was lost, or of bad quality, left no sign](in-0.4.0/leads7-3-what-hid-a-false-from-a-proving.md)
+- [leads7-5: a `true` that was not the turbine's own gave a permit](in-0.4.0/leads7-5-a-true-that-was-not-the-turbines-own.md)
+- [leads7-10: a NOT isolated by a lockout's id was lost at a vessel that was behind](in-0.4.0/leads7-10-a-not-isolated-by-an-id-that-was-missed.md)
+- [outside7-8: the OPC UA bridge was deaf while it looked through a crowded folder](in-0.4.0/outside7-8-a-crowded-folder.md)
+- [outside7-9: a bridge never reached a host whose first address was dead](in-0.4.0/outside7-9-a-dead-first-address.md)
+- [guards-2: a signed NOT isolated left many turbines of a large group unbarred](in-0.4.0/guards-2-a-signed-not-isolated-for-a-large-group.md)
+- [K8: a former platform objected for only 16 turbines](in-0.4.0/k8-more-objections-than-a-heartbeat-holds.md)
 
 ## Found in 0.3.0
 

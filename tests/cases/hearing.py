@@ -66,9 +66,11 @@ def running_plant_story(site, *flags):
     site.publish("isolated/T042", b'{"isolated": false}', "-q", "1")
     began = time.monotonic()
     site.say("T042", lockout, True)
-    is_safe = within(15, lambda: site.is_safe("T042", "p002"))
+    # The bridge holds a `true` for 15 s after a `false`.
+    is_safe = within(15 + 15, lambda: site.is_safe("T042", "p002"))
     took, ordered = time.monotonic() - began, len(site.plants_retractions("T042"))
-    return is_safe and ordered == 1, f"{ordered} retractions were ordered, and safe is {is_safe} after {took:.1f} s"
+    holds = is_safe and took > 14 and ordered == 1
+    return holds, f"{ordered} retractions were ordered, and safe is {is_safe} after {took:.1f} s"
 
 
 @case

@@ -47,6 +47,28 @@ pub enum WhyUnknown {
     NotCurrent,
 }
 
+/// Why a turbine that is proved dead may be running. The proving stands.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ProvingWarning {
+    /// Its plant says `false` with a bad quality, as a gateway may for a controller that is switched off.
+    BadFalse,
+    /// Its bridge did not listen for part of the proving, and its plant has not spoken since.
+    FalseMayBeLost,
+}
+
+impl ProvingWarning {
+    /// For people.
+    pub fn text(self) -> &'static str {
+        match self {
+            ProvingWarning::BadFalse => "ITS PLANT SAYS NOT ISOLATED, with a bad quality.",
+            ProvingWarning::FalseMayBeLost => {
+                "A NOT ISOLATED FROM ITS PLANT MAY HAVE BEEN LOST since it was proved dead. Prove it dead again."
+            }
+        }
+    }
+}
+
 /// What this node knows now. Unlike the lockout's `isolation`, which is the order's last isolation
 /// report, it differs from node to node.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -61,6 +83,9 @@ pub struct IsolationState {
     /// no plant bears it out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plant_heard: Option<bool>,
+    /// Only for `isolated` on a proving. `detail` has it too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warning: Option<ProvingWarning>,
     /// Only for `no_word`, where no isolation report or proving could count until the fleet has
     /// this.
     #[serde(default, skip_serializing_if = "Option::is_none")]

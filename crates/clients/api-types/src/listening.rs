@@ -50,4 +50,7 @@ pub struct Listened {
     /// proving makes the turbine safe. It does not take the place of posting the `false`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub not_isolated_s: Option<u32>,
+    /// What every node is to show beside a proving of this turbine.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warning: Option<crate::ProvingWarning>,
 }

@@ -20,6 +20,9 @@ pub struct Permit {
     pub plant_heard: Option<bool>,
     /// The proving dead, if the permit rests on one. The permit is void once that has lapsed.
     pub proved_dead: Option<lockouts::ProvedDead>,
+    /// For people, if the plant casts doubt on that proving at `checked`. The code does not prove this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warning: Option<String>,
     /// When the lockout last changed.
     pub time: Time,
     /// When this node found it safe to board. The code does not prove this.

@@ -5,6 +5,7 @@
 
 mod aside;
 mod chain;
+mod dial;
 mod elements;
 mod isolation;
 mod notebook;
@@ -25,6 +26,7 @@ use tidewatch_api_types::{Identity, Status};
 use tidewatch_client::{Client, ClientError};
 
 pub use self::chain::Date;
+pub use self::dial::dial;
 pub use self::elements::{Elements, Sets};
 pub use self::isolation::{IsolationReport, Outlets};
 pub use self::notebook::Notebook;

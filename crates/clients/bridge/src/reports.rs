@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tidewatch_api_types::text;
-use tidewatch_api_types::{LISTENING_EVERY, Listened, Listening, Status};
-use tidewatch_bridging::Hearing;
+use tidewatch_api_types::{LISTENING_EVERY, Listened, Listening, ProvingWarning, Status};
+use tidewatch_bridging::{Hearing, Warning};
 use tidewatch_client::Client;
 use tidewatch_fleet::Hash;
 
@@ -54,6 +54,10 @@ impl Known {
                 isolated: hearing.isolated,
                 quiet_s: hearing.connection.map(|_| age_s(hearing.said_after)),
                 not_isolated_s: hearing.false_at.map(age_s),
+                warning: hearing.warning.map(|it| match it {
+                    Warning::BadFalse => ProvingWarning::BadFalse,
+                    Warning::FalseMayBeLost => ProvingWarning::FalseMayBeLost,
+                }),
             }
         };
         self.turbines.iter().map(listened).collect()

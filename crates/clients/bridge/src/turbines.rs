@@ -4,7 +4,7 @@
 //! answer that was asked for moments ago. Age is judged when the state is read, so a node that hangs
 //! turns it to unknown as surely as one that refuses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
@@ -18,7 +18,7 @@ use tidewatch_api_types::{
 use tidewatch_bridging::{Bar, Locked, Sight};
 use tidewatch_client::{Client, ClientError};
 use tidewatch_fleet::Hash;
-use tidewatch_ledger::{has_same_readings, is_same_name, skeleton};
+use tidewatch_ledger::{canonical, has_same_readings, is_same_name, skeleton};
 
 use super::uptime;
 
@@ -106,6 +106,8 @@ pub struct View {
     asked: Duration,
     answer: Lockouts,
     proven: Option<Duration>,
+    /// The canonical names of the turbines that the ledger knows to have a plant, from rules 9.
+    plants: Option<BTreeSet<String>>,
     /// The turbines that it says are retracted, by what all spellings of a name share.
     retracted: BTreeMap<Vec<u8>, Vec<String>>,
     /// The places of the answer's lockouts, in the same way.
@@ -124,7 +126,8 @@ impl View {
         for (place, lockout) in answer.lockouts.iter().enumerate() {
             places.entry(skeleton(&lockout.turbine).collect()).or_default().push(place);
         }
-        Ok(View { asked, answer, proven, retracted, places })
+        let plants = told.plants.map(|all| all.iter().map(|it| canonical(it)).collect());
+        Ok(View { asked, answer, proven, plants, retracted, places })
     }
 
     fn is_current(&self) -> bool {
@@ -144,6 +147,12 @@ impl View {
         let places = self.places.get(&Vec::from_iter(skeleton(turbine))).into_iter().flatten();
         let alike = places.map(|&place| &self.answer.lockouts[place]);
         alike.filter(|it| is_same_name(&it.turbine, turbine)).collect()
+    }
+
+    /// The turbine's lockout, unless that is part of a group's or one of these `others` is locked out too.
+    pub fn lone_lockout(&self, turbine: &str, others: &[&str]) -> Option<Hash> {
+        let is_alone = others.iter().all(|it| self.lockouts_on(it).is_empty());
+        self.lockout_on(turbine).filter(|it| is_alone && it.group.is_none()).map(|it| it.id)
     }
 
     pub fn is_registered(&self, name: &str) -> bool {
@@ -167,6 +176,8 @@ impl View {
             position: self.answer.position,
             is_current: self.is_current(),
             proven: self.proven,
+            lacks_mark: (self.plants.as_ref())
+                .is_some_and(|all| self.is_a_row(turbine) && !all.contains(&canonical(turbine))),
             bar: Bar::of(is_retracted, self.lockouts_on(turbine).iter().map(|it| self.locked(it))),
             lockout: self.lockout_on(turbine).map(|it| self.locked(it)),
         }
@@ -177,9 +188,10 @@ impl View {
         Locked {
             id: live.id,
             retraction: live.retraction,
+            inherits_bar: live.inherits_bar,
             report: live.isolation.as_ref().map(|it| it.isolated),
             is_being_isolated: self.answer.being_isolated.contains(&live.turbine),
-            is_proved: live.proved_dead.is_some(),
+            proved_at: live.proved_dead.as_ref().map(|it| it.since.into()),
             has_lapsed: state.is_some_and(|it| it.why == Some(WhyUnknown::Lapsed)),
             is_reported: live.reported_by.is_some(),
         }

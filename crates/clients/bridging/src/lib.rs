@@ -19,7 +19,7 @@ use std::time::Duration;
 
 pub use self::debt::Receipt;
 pub use self::sight::{Bar, Locked, Sight};
-pub use self::speaker::{Answer, Ask, Fate, Heard, Hearing, Speaker};
+pub use self::speaker::{Answer, Ask, Fate, Heard, Hearing, Speaker, Warning};
 pub use self::topic::{Memory, Message, Said, Topic, is_recent};
 pub use self::variable::{Reading, Span, Variable};
 
@@ -28,3 +28,6 @@ pub const REPORT_LIFE: Duration = Duration::from_secs(30);
 /// A plant repeats its isolation report every ten seconds. One that takes over twice that has been
 /// silent.
 const SILENCE: Duration = Duration::from_secs(20);
+/// A running plant's next `false` has come by then. It is under [`SILENCE`], so a plant that turns to
+/// `true` is not taken for one that has fallen silent.
+pub const REPEAT_WAIT: Duration = Duration::from_secs(15);

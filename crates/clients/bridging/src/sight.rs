@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewatch_fleet::Hash;
+use tidewatch_fleet::{Hash, Timestamp};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Sight {
@@ -12,6 +12,8 @@ pub struct Sight {
     /// It has all that was final anywhere at this time.
     pub proven: Option<Duration>,
     pub bar: Bar,
+    /// The ledger marks the turbines that have a plant, and has yet to mark this turbine.
+    pub lacks_mark: bool,
     /// Of several that the name could mean, only one that is spelt so.
     pub lockout: Option<Locked>,
 }
@@ -21,12 +23,14 @@ pub struct Sight {
 pub struct Locked {
     pub id: Hash,
     pub retraction: Option<u64>,
+    /// That is only a plant's bar from before the lockout, which any `true` for the lockout answers.
+    pub inherits_bar: bool,
     /// The platform's last.
     pub report: Option<bool>,
     /// The node's own `true` is pending.
     pub is_being_isolated: bool,
-    /// It was proved dead, though that may have lapsed.
-    pub is_proved: bool,
+    /// When it was proved dead, though that may have lapsed.
+    pub proved_at: Option<Timestamp>,
     /// That has lapsed, and no isolation report has been ordered since. An earlier one does not
     /// count.
     pub has_lapsed: bool,
@@ -35,6 +39,10 @@ pub struct Locked {
 }
 
 impl Locked {
+    pub(crate) fn own_retraction(self) -> Option<u64> {
+        self.retraction.filter(|_| !self.inherits_bar)
+    }
+
     pub(crate) fn lacks_report(self) -> bool {
         self.report != Some(true) || self.has_lapsed
     }
@@ -56,7 +64,7 @@ impl Bar {
     pub fn of(is_retracted: bool, lockouts: impl IntoIterator<Item = Locked>) -> Bar {
         let under = |it: Locked| match it.report == Some(true) || it.is_being_isolated {
             true => Bar::Lifted,
-            false if it.is_proved => Bar::Suspended,
+            false if it.proved_at.is_some() => Bar::Suspended,
             false if it.report.is_none() && !is_retracted => Bar::Lifted,
             false => Bar::Stands,
         };

@@ -7,11 +7,12 @@
 //! waits for a current node, and for every earlier `false` to be paid.
 //!
 //! Silence orders nothing that was not said. It ends the *connection* that is reported, and the fleet then calls the turbine
-//! unknown until the plant has said `true` afresh.
+//! unknown until the plant has said `true` afresh. A proving stands through a silence, so whatever may hide a `false`
+//! from a proving is reported as a [`Warning`].
 
 use std::time::Duration;
 
-use tidewatch_fleet::Hash;
+use tidewatch_fleet::{Hash, Timestamp};
 
 use crate::debt::{Debt, RETRY, Receipt};
 use crate::{Bar, REPORT_LIFE, SILENCE, Sight};
@@ -43,8 +44,43 @@ pub enum Heard {
     },
     /// The plant has gone, or can't tell. The bridge would still hear a `false`, through a new connection.
     Silence,
+    /// A `false` of bad quality. It is too doubtful to order, but no manual report counts beside it.
+    BadFalse,
     /// The bridge would not hear a `false`.
     Gap,
+}
+
+impl Heard {
+    /// For a source that may say "not isolated" of a turbine, and is not trusted to say "isolated".
+    pub fn without_vouching(self) -> Heard {
+        match self {
+            Heard::True { said_after, .. } | Heard::StillTrue { said_after, .. } => {
+                Heard::Nothing { until: said_after }
+            }
+            other => other,
+        }
+    }
+}
+
+/// Why a turbine that is proved dead may be running.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Warning {
+    /// The plant's last message is a `false` of bad quality.
+    BadFalse,
+    /// The bridge did not listen for part of the proving, and the plant has not spoken since. A broker
+    /// does not tell whether it has dropped what it was keeping for the bridge.
+    FalseMayBeLost,
+}
+
+/// The last time that the bridge did not listen, unless the plant has spoken since.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+enum Gap {
+    /// The bridge has yet to listen again and see a current order.
+    #[default]
+    Open,
+    /// It ended during the proving of this date.
+    InProving(Timestamp),
+    Harmless,
 }
 
 /// A request to the node. Each must get its [`Answer`], and until then none of its kind follows.
@@ -94,6 +130,7 @@ pub struct Hearing {
     pub said_after: Duration,
     /// When it said `false`, if that is its last isolation report.
     pub false_at: Option<Duration>,
+    pub warning: Option<Warning>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -107,6 +144,7 @@ enum PlantsReport {
         lockout: Hash,
         answers: Option<Option<u64>>,
     },
+    BadFalse,
 }
 
 /// A proposal whose outcome no sight has yet shown.
@@ -126,6 +164,9 @@ pub struct Speaker {
     is_connected: bool,
     report: Option<PlantsReport>,
     said_after: Duration,
+    gap: Gap,
+    /// As of the last step.
+    is_plant_silent: bool,
     debt: Debt,
     /// How often the node has refused the present retraction, if the turbine is not known to be its own.
     stranger: Option<u32>,
@@ -139,6 +180,7 @@ pub struct Speaker {
     following: Turn,
     proving: Turn,
     is_hurried: bool,
+    has_sought_mark: bool,
 }
 
 /// When a request of one kind may next be made. One that is under way puts that off.
@@ -228,8 +270,12 @@ impl Speaker {
                 (self.report, self.is_connected) = (None, true);
                 self.said_after = self.said_after.min(now.saturating_sub(REPORT_LIFE + RETRY));
             }
+            Heard::BadFalse => {
+                self.hear(now, Heard::Silence);
+                (self.report, self.is_connected) = (Some(PlantsReport::BadFalse), false);
+            }
             Heard::Gap => {
-                self.report = None;
+                (self.report, self.gap) = (None, Gap::Open);
                 self.end_connection();
             }
         }
@@ -247,6 +293,7 @@ impl Speaker {
         }
         self.report = Some(PlantsReport::False { at: now, is_repeat });
         (self.said_after, self.last_false, self.is_connected) = (now, now, true);
+        self.gap = Gap::Harmless;
         !is_repeat
     }
 
@@ -258,7 +305,7 @@ impl Speaker {
         let report = PlantsReport::True { lockout, answers };
         let is_change = self.report.replace(report) != Some(report);
         self.said_after = if is_change { said } else { self.said_after.max(said) };
-        self.is_connected = true;
+        (self.is_connected, self.gap) = (true, Gap::Harmless);
         is_change
     }
 
@@ -283,7 +330,25 @@ impl Speaker {
             isolated: self.confirms().filter(|_| is_sure && !self.debt.has_repeats()),
             said_after: self.said_after,
             false_at: self.false_at(),
+            warning: match (self.gap, self.report) {
+                (Gap::InProving(_), _) if self.is_plant_silent => Some(Warning::FalseMayBeLost),
+                (_, Some(PlantsReport::BadFalse)) => Some(Warning::BadFalse),
+                _ => None,
+            },
         }
+    }
+
+    /// A turbine with no plant is never silent, so its provings get no warning.
+    fn place_gap(&mut self, now: Duration, sight: Option<&Sight>) {
+        self.is_plant_silent = now > self.said_after + REPORT_LIFE;
+        let Some(sight) = sight.filter(|it| it.is_current) else { return };
+        let proving =
+            sight.lockout.and_then(|it| it.proved_at).map_or(Gap::Harmless, Gap::InProving);
+        self.gap = match self.gap {
+            Gap::Open if self.is_connected || self.report.is_some() => proving,
+            Gap::InProving(_) if self.gap != proving => Gap::Harmless,
+            gap => gap,
+        };
     }
 
     /// A retraction is due, and the node has yet to save it.
@@ -321,6 +386,7 @@ impl Speaker {
 
     /// `told` is the turbine's connection in the last report that the node took.
     pub fn step(&mut self, now: Duration, sight: Option<&Sight>, told: Option<u32>) -> Vec<Ask> {
+        self.place_gap(now, sight);
         // Those that no proof covers fall due by themselves.
         if !self.debt.has_repeats() {
             self.debt.close(now, now.saturating_sub(SILENCE));
@@ -331,6 +397,16 @@ impl Speaker {
         let level = level.filter(|_| !self.is_retracting());
         self.debt.weigh_repeats(now, level);
         if level.is_some_and(|it| self.is_contradicted(now, it.bar)) {
+            self.debt.owe(now);
+        }
+        // Its bar is from before the ledger kept marks.
+        let is_running =
+            self.stranger.is_none() && self.false_at().is_some_and(|at| now < at + SILENCE);
+        if level.is_some_and(|it| it.lacks_mark && it.is_current)
+            && is_running
+            && !self.has_sought_mark
+        {
+            self.has_sought_mark = true;
             self.debt.owe(now);
         }
         let may_be_proved = sight.is_none_or(|it| it.is_current) && !self.is_retracting();
@@ -372,8 +448,8 @@ impl Speaker {
         };
         let (live, hearing) = (sight.lockout?, self.hearing());
         let is_due = live.id == lockout
-            && live.retraction.is_none_or(|last| after == Some(last))
-            && live.lacks_report()
+            && live.own_retraction().is_none_or(|last| after == Some(last))
+            && (live.lacks_report() || sight.lacks_mark)
             && !live.is_reported
             && sight.is_current
             && self.stranger.is_none()

@@ -11,6 +11,10 @@
 //! no turbine. It stays the plant's last isolation report until that topic says something else, or
 //! the turbine's own topic has a will. A `true` overrules it only once it is no longer repeated.
 //!
+//! A broker does not say who published a message, and a second controller may use a running turbine's name. So a
+//! `true` is *held* until a `false` would have been repeated: after each `false`, and after a subscription unless the
+//! turbine was isolated before it.
+//!
 //! A bridge that has just subscribed, after its own start or a lost broker, may be between two repeats of a
 //! `false`. So a turbine whose plant was ever heard has no connection until that plant has had time to speak.
 
@@ -19,7 +23,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{Hash, Now, Timestamp};
 
-use crate::{Heard, REPORT_LIFE, SILENCE};
+use crate::{Heard, REPEAT_WAIT, REPORT_LIFE, SILENCE};
 
 /// Further topics are not told apart, so only the turbine's own topic ends their `false`.
 const OTHER_TOPICS_MAX: usize = 32;
@@ -34,8 +38,10 @@ pub enum Said {
     False,
     /// An exact `true`. It counts only with a timestamp of the present.
     True { lockout: Hash, after: Option<u64>, timestamp: Option<Timestamp> },
-    /// A null or a bad quality, as a gateway repeats for a controller that is switched off.
+    /// A null, or a bad quality with no `false`.
     NoValue,
+    /// A `false` of bad quality, as a gateway repeats for a controller that is switched off.
+    BadFalse,
     /// An empty message, as a broker sends for a plant that it has lost.
     Will,
 }
@@ -54,6 +60,8 @@ pub struct Message {
 pub struct Memory {
     /// A message has come at the turbine's own topic.
     pub is_heard: bool,
+    /// A `true` has counted since the last `false` there.
+    pub is_isolated: bool,
     /// The last message of another topic was a `false` for this turbine.
     pub is_false_elsewhere: bool,
 }
@@ -74,8 +82,13 @@ pub struct Topic {
     false_elsewhere: BTreeMap<String, Duration>,
     /// The last `true` that counted, and when it came.
     counted: Option<(Said, Duration)>,
-    /// When the last message came, if it was a null, a bad quality or a `true` that could not count.
-    no_value_at: Option<Duration>,
+    /// The last message and when it came, if it was a null, a bad quality or a `true` that could not count.
+    no_value: Option<(Said, Duration)>,
+    /// A `true` has counted since the last `false` at its own topic.
+    is_isolated: bool,
+    /// No `true` counts until all that reached the broker by then has come.
+    held_until: Duration,
+    held: Option<(Now, Message)>,
 }
 
 /// Whether a plant's timestamp is near enough to the bridge's clock for its `true` to count.
@@ -86,10 +99,11 @@ pub fn is_recent(timestamp: Timestamp, now: Timestamp) -> bool {
 impl Topic {
     /// A turbine that the bridge was told of by name has a plant. Any other has a plant once that is heard.
     pub fn new(now: Duration, is_named: bool, memory: Memory) -> Topic {
-        let Memory { is_heard, is_false_elsewhere } = memory;
+        let Memory { is_heard, is_isolated, is_false_elsewhere } = memory;
         let awaited = [is_heard.then_some(OWN_TOPIC), is_false_elsewhere.then_some(SOME_TOPIC)];
         Topic {
             is_heard,
+            is_isolated,
             plant_since: is_named.then_some(now).or(is_heard.then_some(now)),
             false_before_gap: awaited.into_iter().flatten().map(String::from).collect(),
             ..Topic::default()
@@ -98,20 +112,28 @@ impl Topic {
 
     pub fn memory(&self) -> Memory {
         let mut topics = self.false_elsewhere.keys().chain(&self.false_before_gap);
-        Memory { is_heard: self.is_heard, is_false_elsewhere: topics.any(|it| it != OWN_TOPIC) }
+        let Topic { is_heard, is_isolated, .. } = *self;
+        Memory { is_heard, is_isolated, is_false_elsewhere: topics.any(|it| it != OWN_TOPIC) }
     }
 
     /// Call it in every round while subscribed. All that reached the broker `until` then has come.
     pub fn listen(&mut self, now: Duration, until: Duration) -> Option<Heard> {
-        let is_late = now >= *self.subscribed_at.get_or_insert(now) + SILENCE;
+        let is_late = now >= self.subscribed_at(now) + SILENCE;
+        if let Some((came, message)) = self.held.take_if(|_| until >= self.held_until)
+            && let Some(heard) = self.take(came, message)
+        {
+            return Some(heard);
+        }
         let has_kept_quiet =
             is_late && std::mem::take(&mut self.false_before_gap).contains(OWN_TOPIC);
-        if self.may_be_false() {
+        let is_bad =
+            |&(said, at): &(Said, Duration)| said == Said::BadFalse && now < at + REPORT_LIFE;
+        if self.may_be_false() || self.no_value.as_ref().is_some_and(is_bad) {
             return None;
         }
         let is_new = !std::mem::replace(&mut self.is_connected, true);
         // A manual report that was given beside such messages ends with them.
-        let has_stopped = self.no_value_at.take_if(|at| now >= *at + REPORT_LIFE).is_some();
+        let has_stopped = self.no_value.take_if(|it| now >= it.1 + REPORT_LIFE).is_some();
         if has_stopped || has_kept_quiet && is_new {
             return Some(Heard::Silence);
         }
@@ -119,12 +141,26 @@ impl Topic {
         Some(Heard::Nothing { until })
     }
 
+    fn subscribed_at(&mut self, now: Duration) -> Duration {
+        if self.subscribed_at.is_none() && !self.is_isolated {
+            self.held_until = now + REPEAT_WAIT;
+        }
+        *self.subscribed_at.get_or_insert(now)
+    }
+
     pub fn lose_broker(&mut self) -> Heard {
-        let Topic { is_heard, plant_since, counted, false_elsewhere, mut false_before_gap, .. } =
-            std::mem::take(self);
+        let Topic { is_heard, plant_since, counted, is_isolated, .. } = *self;
+        let Topic { false_elsewhere, mut false_before_gap, .. } = std::mem::take(self);
         false_before_gap
             .extend(false_elsewhere.into_keys().chain(is_heard.then(|| OWN_TOPIC.into())));
-        *self = Topic { is_heard, plant_since, counted, false_before_gap, ..Topic::default() };
+        *self = Topic {
+            is_heard,
+            plant_since,
+            counted,
+            is_isolated,
+            false_before_gap,
+            ..Topic::default()
+        };
         Heard::Gap
     }
 
@@ -134,21 +170,35 @@ impl Topic {
         self.is_heard = true;
         self.plant_since.get_or_insert(now.uptime);
         let is_old = is_retained && probed.is_none() || self.is_copy(now, said);
-        if said != Said::False && is_old {
+        if is_old && !matches!(said, Said::False | Said::BadFalse) {
             return None;
         }
+        self.subscribed_at(now.uptime);
+        self.held = None;
+        match said {
+            Said::False => (self.is_isolated, self.held_until) = (false, now.uptime + REPEAT_WAIT),
+            Said::True { .. } if probed.is_some_and(|it| it < self.held_until) => {
+                self.held = Some((now, message));
+                return None;
+            }
+            _ => {}
+        }
+        self.take(now, message)
+    }
+
+    fn take(&mut self, now: Now, Message { said, probed, .. }: Message) -> Option<Heard> {
         self.is_false = said == Said::False;
         self.false_elsewhere.retain(|_, at| match said {
             Said::Will => false,
             Said::True { .. } => now.uptime < *at + REPORT_LIFE,
-            Said::False | Said::NoValue => true,
+            Said::False | Said::NoValue | Said::BadFalse => true,
         });
         self.false_before_gap.retain(|topic| topic != OWN_TOPIC && said != Said::Will);
         if !self.is_false && self.may_be_false() {
             return None;
         }
         self.is_connected |= probed.is_some() || !matches!(said, Said::True { .. });
-        let had_no_value = self.no_value_at.take().is_some();
+        let had_no_value = self.no_value.take().is_some_and(|it| it.0 != Said::BadFalse);
         match (said, probed) {
             (Said::False, _) => Some(Heard::False),
             (Said::Will, _) => Some(Heard::Silence),
@@ -156,12 +206,16 @@ impl Topic {
             (Said::True { lockout, after, timestamp: Some(timestamp) }, Some(probed))
                 if is_recent(timestamp, now.wall) =>
             {
-                self.counted = Some((said, now.uptime));
+                (self.counted, self.is_isolated) = (Some((said, now.uptime)), true);
                 let said_after = probed.min(now.uptime.saturating_sub(now.wall.since(timestamp)));
                 Some(Heard::True { lockout, after, said_after })
             }
+            (Said::BadFalse, _) => {
+                self.no_value = Some((said, now.uptime));
+                Some(Heard::BadFalse)
+            }
             (Said::True { .. } | Said::NoValue, _) => {
-                self.no_value_at = Some(now.uptime);
+                self.no_value = Some((said, now.uptime));
                 (!had_no_value).then_some(Heard::Silence)
             }
         }

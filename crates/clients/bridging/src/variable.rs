@@ -21,6 +21,8 @@ pub enum Reading {
     Good(bool),
     /// Any other `false` that is not Bad. It retracts, but does not show that the variable follows the plant.
     DoubtfulFalse,
+    /// A `false` that is Bad, as a controller that is switched off may give.
+    BadFalse,
     Unreadable,
 }
 
@@ -91,7 +93,7 @@ impl Variable {
             _ => self.is_still_false = reading == Reading::Good(false),
         }
         if reading == Reading::Good(false) {
-            let retraction = live.and_then(|it| it.retraction);
+            let retraction = live.and_then(Locked::own_retraction);
             self.answered = sight.map(|it| Answered { position: it.position, retraction });
             self.earlier = live.map(|it| (it.id, true));
         }
@@ -100,6 +102,7 @@ impl Variable {
         self.answered.take_if(|it| end.is_some_and(|end| end < it.position));
         match (reading, live) {
             (Reading::Unreadable, _) => Heard::Gap,
+            (Reading::BadFalse, _) => Heard::BadFalse,
             (Reading::Good(false) | Reading::DoubtfulFalse, _) => Heard::False,
             (Reading::Good(true), None) => Heard::Nothing { until: asked },
             (Reading::Good(true), Some(live)) => match self.answers(live, end.is_some(), is_own) {
@@ -126,7 +129,7 @@ impl Variable {
     pub fn is_stuck(&self, heard: Heard, live: Locked) -> bool {
         live.lacks_report()
             && match heard {
-                Heard::True { after, .. } => after != live.retraction,
+                Heard::True { after, .. } => after != live.own_retraction(),
                 Heard::StillTrue { .. } => self.earlier == Some((live.id, false)),
                 _ => false,
             }
@@ -139,7 +142,7 @@ impl Variable {
         is_current: bool,
         mut is_own: impl FnMut(Span) -> Option<bool>,
     ) -> Option<Option<u64>> {
-        let Some(last) = live.retraction else {
+        let Some(last) = live.own_retraction() else {
             if self.earlier.is_none_or(|(id, _)| id != live.id) {
                 let after = self.answered.map(|it| it.position);
                 self.earlier = Some((live.id, is_own(Span::ToLockout(after, live.id))?));

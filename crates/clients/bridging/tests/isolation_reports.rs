@@ -27,6 +27,7 @@ struct Rig {
     position: u64,
     /// Since when the node has had no proof.
     cut_at: Option<Duration>,
+    lacks_mark: bool,
     receipt: Receipt,
     asked: Vec<bool>,
 }
@@ -37,9 +38,10 @@ impl Rig {
         let live = Locked {
             id: LOCKOUT,
             retraction: None,
+            inherits_bar: false,
             report: None,
             is_being_isolated: false,
-            is_proved: false,
+            proved_at: None,
             has_lapsed: false,
             is_reported: false,
         };
@@ -52,10 +54,11 @@ impl Rig {
             live,
             position: 1,
             cut_at: None,
+            lacks_mark: false,
             receipt,
             asked: Vec::new(),
         };
-        rig.wait(1);
+        rig.wait(REPEAT_WAIT.as_secs() as u32 + 1);
         rig
     }
 
@@ -102,7 +105,7 @@ impl Rig {
 
     fn prove_dead(&mut self) -> &mut Rig {
         self.live.report.take_if(|it| !*it);
-        self.live.is_proved = true;
+        self.live.proved_at = Some(Timestamp::default().after(self.now));
         self
     }
 
@@ -114,6 +117,7 @@ impl Rig {
                 position: self.position,
                 is_current: self.cut_at.is_none(),
                 proven: self.cut_at.or(Some(self.now - SECOND * 2)),
+                lacks_mark: self.lacks_mark,
                 bar: Bar::of(self.live.report == Some(false), [self.live]),
                 lockout: Some(self.live),
             };
@@ -127,12 +131,13 @@ impl Rig {
     }
 
     fn answer(&mut self, ask: Ask) -> Answer {
+        self.lacks_mark &= !matches!(ask, Ask::Retract | Ask::Isolate { .. });
         match ask {
             Ask::Retract => {
                 self.asked.push(false);
                 if matches!(self.receipt, Receipt::Saved(_)) {
                     self.position += 1;
-                    (self.live.report, self.live.is_proved) = (Some(false), false);
+                    (self.live.report, self.live.proved_at) = (Some(false), None);
                     self.live.retraction = Some(self.position);
                 }
                 Answer::Retracted(self.receipt)
@@ -149,6 +154,10 @@ impl Rig {
         }
     }
 
+    fn is_proved(&self) -> bool {
+        self.live.proved_at.is_some()
+    }
+
     fn is_vouched_for(&self) -> bool {
         let hearing = self.speaker.hearing();
         hearing.isolated.is_some() && self.now < hearing.said_after + REPORT_LIFE
@@ -156,11 +165,12 @@ impl Rig {
 }
 
 #[test]
-fn a_running_plant_orders_one_retraction_and_its_true_is_given_within_seconds() {
+fn a_running_plant_orders_one_retraction_and_its_true_is_given_once_the_next_false_is_overdue() {
     let mut rig = Rig::new();
     assert_eq!(rig.repeat(FALSE, 100).asked, [false]);
     let report = Said::True { lockout: LOCKOUT, after: rig.live.retraction, timestamp: None };
-    assert_eq!(rig.say(FALSE).say(report).wait(3).asked, [false, true]);
+    assert_eq!(rig.say(FALSE).say(report).wait(14).asked, [false]);
+    assert_eq!(rig.wait(1).asked, [false, true]);
     assert!(rig.is_vouched_for() && !rig.speaker.needs_note(rig.now));
 }
 
@@ -177,7 +187,7 @@ fn a_repeat_that_no_proof_covers_is_kept_and_ends_a_proving_that_shows_later() {
     rig.say(FALSE).say(Said::Will).wait(35);
     assert!(rig.speaker.needs_note(rig.now) && !rig.speaker.is_with_the_node());
     rig.cut_at = None;
-    assert!(!rig.prove_dead().wait(1).live.is_proved);
+    assert!(!rig.prove_dead().wait(1).is_proved());
 }
 
 #[test]
@@ -190,8 +200,8 @@ fn in_a_long_cut_the_node_is_given_a_repeat_within_the_minute() {
 
 #[test]
 fn a_proving_stands_only_over_a_plant_that_has_fallen_silent() {
-    assert!(!Rig::new().repeat(FALSE, 2).prove_dead().wait(1).live.is_proved);
-    assert!(Rig::new().repeat(FALSE, 2).wait(20).prove_dead().wait(60).live.is_proved);
+    assert!(!Rig::new().repeat(FALSE, 2).prove_dead().wait(1).is_proved());
+    assert!(Rig::new().repeat(FALSE, 2).wait(20).prove_dead().wait(60).is_proved());
 }
 
 #[test]
@@ -218,8 +228,14 @@ fn a_variables_true_answers_no_retraction_of_a_doubtful_false() {
         let mut variable = Variable::default();
         let mut read = |reading, position| {
             let lockout = Some(Locked { retraction: Some(position), ..Rig::new().live });
-            let sight =
-                Sight { position, is_current: true, proven: None, bar: Bar::Stands, lockout };
+            let sight = Sight {
+                position,
+                is_current: true,
+                proven: None,
+                lacks_mark: false,
+                bar: Bar::Stands,
+                lockout,
+            };
             variable.read((reading, SECOND), Some(&sight), |_| Some(true))
         };
         readings.iter().for_each(|&reading| _ = read(reading, 1));
@@ -278,7 +294,7 @@ fn a_strangers_false_is_set_aside_and_taken_up_if_it_turns_out_to_be_ours() {
     rig.receipt = Receipt::Saved(PROPOSAL);
     rig.wait(60).prove_dead();
     rig.speaker.adopt(rig.now);
-    assert!(!rig.wait(1).live.is_proved);
+    assert!(!rig.wait(1).is_proved());
 }
 
 #[test]
@@ -314,7 +330,7 @@ fn a_true_from_before_the_probe_never_counts_and_a_false_always_does() {
     let mut rig = Rig::new();
     (0..10).for_each(|_| _ = rig.deliver(TRUE, false, None).wait(3));
     assert_eq!(rig.deliver(FALSE, false, None).wait(1).asked, [false]);
-    assert!(!rig.prove_dead().deliver(FALSE, false, None).wait(1).live.is_proved);
+    assert!(!rig.prove_dead().deliver(FALSE, false, None).wait(1).is_proved());
 }
 
 /// Its plant said `true` every ten seconds, and has been silent for five minutes.
@@ -395,7 +411,7 @@ fn repeated_nulls_or_undated_trues_keep_one_connection_until_they_stop() {
         let first = say(&mut rig).speaker.hearing();
         assert!(first.connection.is_some() && first.connection != dated.connection);
         (0..9).for_each(|_| assert_eq!(say(rig.wait(10)).speaker.hearing(), first));
-        assert_eq!((first.isolated, rig.live.is_proved), (None, true));
+        assert_eq!((first.isolated, rig.is_proved()), (None, true));
         assert_ne!(rig.wait(31).speaker.hearing().connection, first.connection);
     }
 }
@@ -486,13 +502,18 @@ impl Rig {
             (Topic::new(self.now, false, self.topic.memory()), Speaker::new(99));
         self
     }
+
+    fn restart_with_no_notes(&mut self) -> &mut Rig {
+        self.topic = Topic::default();
+        self.restart()
+    }
 }
 
 #[test]
 fn a_restarted_bridge_has_no_connection_until_a_plant_that_it_has_heard_has_had_time_to_speak() {
     let mut rig = Rig::new();
     assert!(rig.restart().wait(1).speaker.hearing().connection.is_some());
-    assert_eq!(rig.say(TRUE).wait(1).restart().wait(19).speaker.hearing().connection, None);
+    assert_eq!(rig.say(TRUE).wait(15).restart().wait(19).speaker.hearing().connection, None);
     assert!(rig.wait(2).speaker.hearing().connection.is_some());
     assert!(rig.restart().wait(1).say(TRUE).wait(1).is_vouched_for());
 }
@@ -519,4 +540,75 @@ fn a_turbine_that_has_left_is_reported_only_while_a_false_that_the_order_heeded_
     assert_eq!(rig.wait(60).live.report, Some(true));
     rig.receipt = Receipt::Refused;
     (0..9).for_each(|_| assert!(!is_reported(rig.say(FALSE)) && !is_reported(rig.wait(10))));
+}
+
+#[test]
+fn a_second_controllers_true_never_counts_between_a_running_plants_falses() {
+    let upsets: [fn(&mut Rig) -> &mut Rig; 4] =
+        [|rig| rig, Rig::lose_broker, Rig::restart, Rig::restart_with_no_notes];
+    for (upset, lag_s) in upsets.into_iter().flat_map(|it| (0..10).map(move |lag| (it, lag))) {
+        let mut rig = Rig::new();
+        for round in 0..9 {
+            rig.say(FALSE).wait(lag_s);
+            let answer =
+                if round == 4 { upset(&mut rig) } else { &mut rig }.answer_the_retraction();
+            rig.say(answer);
+            (lag_s..10).for_each(|_| assert!(!rig.wait(1).is_vouched_for()));
+        }
+        assert!(!rig.asked.contains(&true));
+    }
+}
+
+#[test]
+fn a_will_ends_a_true_that_is_held() {
+    let mut rig = Rig::new();
+    let answer = rig.say(FALSE).wait(1).answer_the_retraction();
+    assert!(!rig.say(answer).say(Said::Will).wait(20).is_vouched_for());
+}
+
+#[test]
+fn no_manual_report_has_a_connection_beside_a_bad_false_and_a_proving_stands_with_a_warning() {
+    let mut rig = Rig::new();
+    let before = rig.speaker.hearing().connection;
+    rig.prove_dead();
+    for _ in 0..9 {
+        let hearing = rig.say(Said::BadFalse).wait(10).speaker.hearing();
+        assert_eq!((hearing.connection, hearing.warning), (None, Some(Warning::BadFalse)));
+    }
+    let after = rig.wait(21).speaker.hearing();
+    assert!(after.connection.is_some() && after.connection != before && after.warning.is_none());
+    assert!(rig.is_proved() && rig.asked.is_empty());
+}
+
+#[test]
+fn a_gap_during_a_proving_is_warned_of_until_the_plant_speaks_or_the_turbine_is_proved_again() {
+    let is_warned = |rig: &mut Rig| rig.speaker.hearing().warning == Some(Warning::FalseMayBeLost);
+    let gaps: [fn(&mut Rig) -> &mut Rig; 2] = [Rig::lose_broker, Rig::restart];
+    let ends: [fn(&mut Rig) -> &mut Rig; 2] = [Rig::prove_dead, |rig| rig.repeat(TRUE, 2)];
+    for (gap, end) in gaps.into_iter().flat_map(|gap| ends.map(|end| (gap, end))) {
+        let mut rig = Rig::new();
+        assert!(!is_warned(gap(rig.say(Said::Will)).wait(60).prove_dead().wait(60)));
+        assert!(is_warned(gap(&mut rig).wait(21)) && is_warned(rig.wait(600)));
+        assert!(!is_warned(end(&mut rig).wait(1)));
+    }
+    assert!(!is_warned(Rig::new().prove_dead().lose_broker().wait(60)), "it has no plant");
+}
+
+#[test]
+fn a_plant_that_the_ledger_has_not_marked_repeats_its_report_once_and_a_silent_plant_does_not() {
+    for (said, silence_s, asked) in [(FALSE, 0, 2), (TRUE, 0, 2), (TRUE, 60, 1)] {
+        let mut rig = Rig::new();
+        rig.repeat(said, 3).wait(silence_s).lacks_mark = true;
+        assert_eq!(rig.wait(2).asked.len(), asked);
+    }
+    let mut rig = Rig::new();
+    rig.say(FALSE).wait(60).prove_dead().lacks_mark = true;
+    assert!(rig.wait(60).is_proved());
+}
+
+#[test]
+fn a_true_that_names_no_retraction_answers_a_bar_that_its_lockout_inherited() {
+    let mut rig = Rig::new();
+    (rig.live.retraction, rig.live.inherits_bar) = (Some(1), true);
+    assert_eq!(rig.repeat(TRUE, 2).asked, [true]);
 }

@@ -72,6 +72,7 @@ pub(crate) fn print(answer: &Permit, svg: Option<&Path>, is_json: bool) -> Resul
     if answer.plant_heard == Some(false) {
         checked += NO_PLANT;
     }
+    checked.extend(answer.warning.iter().flat_map(|it| [". ", it.trim_end_matches('.')]));
     show("PERMIT", &decoded.leaf, &checked)?;
     if svg.is_none() {
         // Most terminals are dark, and a scanner wants dark modules on light.

@@ -3,6 +3,7 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::net::ToSocketAddrs;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
@@ -165,10 +166,13 @@ impl Broker {
     }
 
     /// The address and the transport for the library. A connection for a retained state gets no messages. It goes
-    /// without the [relay], so that each of hundreds takes only one file.
+    /// without the [relay], so that each of hundreds takes only one file. The library would wait for a dead address
+    /// for ever, so that is only for a name with one address.
     fn route(&self, on_disconnect: &OnDisconnect) -> Result<(String, Transport)> {
         let tls = self.tls.clone();
-        if let OnDisconnect::Retain { .. } = on_disconnect {
+        let has_one_address =
+            || (&*self.host, self.port).to_socket_addrs().is_ok_and(|it| it.count() == 1);
+        if matches!(on_disconnect, OnDisconnect::Retain { .. }) && has_one_address() {
             let secure = tls.map(|it| Transport::tls_with_config(TlsConfiguration::Rustls(it)));
             return Ok((self.host.clone(), secure.unwrap_or_else(Transport::tcp)));
         }

@@ -45,7 +45,10 @@ pub fn read(payload: Option<&[u8]>) -> Said {
     let text = payload.and_then(|it| payload::text(it).ok()).unwrap_or_default();
     match serde_json::from_str(&text) {
         Ok(Value::Null) => Said::NoValue,
-        Ok(whole @ Value::Object(_)) if has_no_value(&text, &whole) => Said::NoValue,
+        Ok(whole @ Value::Object(_)) if has_no_value(&text, &whole) => match whole["isolated"] {
+            Value::Null | Value::Bool(true) => Said::NoValue,
+            _ => Said::BadFalse,
+        },
         Ok(whole @ Value::Object(_)) => exact_true(&text, &whole).unwrap_or(Said::False),
         _ => Said::False,
     }
@@ -159,7 +162,8 @@ mod tests {
     fn only_an_empty_payload_a_null_or_a_bad_quality_is_silence() {
         assert_eq!(said(""), Said::Will);
         let bad = r#"{"isolated":false,"quality":"Bad_NotConnected"}"#;
-        for payload in ["null", r#"{"isolated":null,"kv":0}"#, bad, r#"{"quality":24}"#] {
+        assert_eq!(said(bad), Said::BadFalse);
+        for payload in ["null", r#"{"isolated":null,"kv":0}"#, r#"{"quality":24}"#] {
             assert_eq!(said(payload), Said::NoValue, "{payload}");
         }
         for quality in [r#""bad""#, "false"] {

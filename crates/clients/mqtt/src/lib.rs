@@ -102,8 +102,8 @@ pub struct Args {
     /// Ignored. Release 0.3.0 took it, and a bridge that refused to start would carry no `false`.
     #[arg(long, hide = true)]
     direct_plant: bool,
-    /// A turbine that has a plant at this broker. --state then leaves out the others, but --isolation still
-    /// hears all of this platform's turbines. May be repeated.
+    /// A turbine that has a plant at this broker. --state then leaves out the others, and --isolation takes
+    /// only a `false` for them. May be repeated.
     #[arg(long, env = "TIDEWATCH_MQTT_TURBINES", value_name = "NAME", value_delimiter = ',')]
     turbine: Vec<String>,
     /// A name that tells this bridge from its node's other bridges. The broker queues messages under

@@ -111,6 +111,11 @@ impl<'a> Ours<'a> {
         self.named_index.get(turbine).is_some()
     }
 
+    /// A bridge that is told which turbines have a plant at its broker takes a `true` for no other.
+    pub fn may_vouch_for(&self, turbine: &str) -> bool {
+        self.named.is_empty() || self.is_named(turbine)
+    }
+
     pub fn names(&self) -> BTreeSet<String> {
         self.known().names.clone()
     }

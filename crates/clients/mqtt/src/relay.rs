@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustls::ClientConfig;
 use tokio::io::{self, AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpStream, UnixListener};
+use tokio::net::UnixListener;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
@@ -21,7 +21,7 @@ const CONNECT_WAIT: Duration = Duration::from_secs(5);
 pub async fn open(host: &str, port: u16, tls: Option<Arc<ClientConfig>>) -> Result<String> {
     let path = format!("\0tidewatch-mqtt-{:032x}", rand::random::<u128>());
     let connect = async {
-        let broker = TcpStream::connect((host, port)).await?;
+        let broker = tidewatch_bridge::dial((host, port)).await?;
         broker.set_nodelay(true)?;
         let listener = UnixListener::bind(&path)?;
         let Some(tls) = tls else { return anyhow::Ok(tokio::spawn(carry(listener, broker))) };

@@ -39,9 +39,21 @@ const NOTE_WAIT: Duration = Duration::from_secs(1);
 /// For the node's first answer. Without it, another platform's turbine looks like a slip for this platform's.
 const VIEW_WAIT: Duration = Duration::from_secs(5);
 
-/// How the notes spell a [`Memory`]. Any other note, as of a damaged file, means both.
-const HEARD: &str = "heard";
-const FALSE_ELSEWHERE: &str = "false at another topic";
+/// How the notes spell a [`Memory`]. Any other note, as of a damaged file, means the worst.
+const NOTES: [(&str, Memory); 5] = [
+    ("heard", Memory { is_heard: true, is_isolated: true, is_false_elsewhere: false }),
+    (
+        "heard, and may be running",
+        Memory { is_heard: true, is_isolated: false, is_false_elsewhere: false },
+    ),
+    (
+        "false at another topic",
+        Memory { is_heard: false, is_isolated: false, is_false_elsewhere: true },
+    ),
+    ("heard, and false at another topic", Memory { is_isolated: true, ..WORST }),
+    ("heard, may be running, and false at another topic", WORST),
+];
+const WORST: Memory = Memory { is_heard: true, is_isolated: false, is_false_elsewhere: true };
 
 const STOPPING: &str = "the bridge is stopping";
 
@@ -49,6 +61,7 @@ struct Plant {
     topic: Topic,
     word: IsolationReport,
     has_said_false: bool,
+    may_vouch: bool,
 }
 
 impl Plant {
@@ -59,12 +72,14 @@ impl Plant {
             self.word.call_it(name);
             self.has_said_false = true;
         }
+        let heard = heard.map(|it| if self.may_vouch { it } else { it.without_vouching() });
         heard.is_some_and(|it| self.word.hear(it))
     }
 
-    fn listen(&mut self, broker: Hearing) {
+    /// Says whether its isolation report has changed, as when a `true` was held until now.
+    fn listen(&mut self, name: &str, broker: Hearing) -> bool {
         let heard = broker.connection.and_then(|_| self.topic.listen(uptime(), broker.said_after));
-        heard.into_iter().for_each(|it| _ = self.word.hear(it));
+        self.hear(name, heard)
     }
 }
 
@@ -118,13 +133,13 @@ impl<'a> Isolations<'a> {
 
     fn add_plant(&mut self, turbine: &str) -> String {
         let word = IsolationReport::on(turbine, Speaker::for_a_stranger(rand::random()), &self.to);
-        let memory = self.heard.get(turbine).map_or(Memory::default(), |note| Memory {
-            is_heard: note != FALSE_ELSEWHERE,
-            is_false_elsewhere: note != HEARD,
+        let memory = self.heard.get(turbine).map_or(Memory::default(), |note| {
+            NOTES.iter().find(|it| it.0 == note).map_or(WORST, |it| it.1)
         });
         let topic = Topic::new(uptime(), self.ours.is_named(turbine), memory);
-        let mut plant = Plant { topic, word, has_said_false: false };
-        plant.listen(self.broker);
+        let may_vouch = self.ours.may_vouch_for(turbine);
+        let mut plant = Plant { topic, word, has_said_false: false, may_vouch };
+        plant.listen(turbine, self.broker);
         let is_false = |other: &mut Plant| other.word.speaker().hearing().false_at.is_some();
         if self.ours.has(turbine)
             && self.spellings.all(turbine).any(|it| self.plants.get_mut(it).is_some_and(is_false))
@@ -163,11 +178,12 @@ impl<'a> Isolations<'a> {
     fn give(&mut self, writer: &Writer, is_hurried: bool) -> bool {
         let view = self.to.watch.view();
         self.gain(view.as_deref());
-        let changed = std::mem::take(&mut self.changed);
+        let mut changed = std::mem::take(&mut self.changed);
         for (turbine, plant) in &mut self.plants {
-            plant.listen(self.broker);
+            changed.extend(plant.listen(turbine, self.broker).then(|| turbine.clone()));
             if self.ours.has(turbine) {
-                self.heard.set(turbine, note_of(plant.topic.memory()).as_ref());
+                let note = NOTES.iter().find(|it| it.1 == plant.topic.memory());
+                self.heard.set(turbine, note.map(|it| it.0.into()).as_ref());
             }
         }
         // After a pause, its retraction or the end of the connection may be right behind a new
@@ -315,7 +331,12 @@ impl<'a> Isolations<'a> {
         }
 
         ensure!(!is_ambiguous, "it could mean {}", meant.join(" or "));
-        explain(message, said, &others, now)
+        explain(message, said, &others, now)?;
+        let is_unnamed = |it: &String| ours.has(it) && !ours.may_vouch_for(it);
+        if is_true && let Some(turbine) = meant.iter().find(|it| is_unnamed(it)) {
+            bail!("no --turbine names {turbine}, so its `true` does not count at this bridge");
+        }
+        Ok(())
     }
 
     /// Gives one turbine's topic a message that came under some `name`.
@@ -331,15 +352,6 @@ impl<'a> Isolations<'a> {
             self.changed.insert(turbine.clone());
         }
         self.plant_of(&turbine).1
-    }
-}
-
-fn note_of(memory: Memory) -> Option<String> {
-    match (memory.is_heard, memory.is_false_elsewhere) {
-        (false, false) => None,
-        (true, false) => Some(HEARD.into()),
-        (false, true) => Some(FALSE_ELSEWHERE.into()),
-        (true, true) => Some(format!("{HEARD}, and {FALSE_ELSEWHERE}")),
     }
 }
 
@@ -366,6 +378,9 @@ fn explain(message: &Message, said: Said, others: &Others, now: Now) -> Result<(
         }
         (Said::True { .. }, _) => Ok(()),
         (Said::Will | Said::NoValue, _) => bail!("its isolation is unknown until it speaks again"),
+        (Said::BadFalse, _) => {
+            bail!("it is a `false` of bad quality, beside which only a proving counts")
+        }
     }
 }
 

@@ -174,6 +174,17 @@ pub async fn read(session: &Session, id: &NodeId, attribute: AttributeId) -> Res
     session.read(&wanted, TimestampsToReturn::Source, 0.0).await?.pop().context("an empty answer")
 }
 
+/// The same for many nodes, in few requests.
+pub async fn read_all(
+    session: &Session,
+    ids: &[NodeId],
+    attribute: AttributeId,
+) -> Result<Vec<DataValue>> {
+    let wanted = Vec::from_iter(ids.iter().map(|it| ReadValueId::new(it.clone(), attribute)));
+    let read = async |some: &[_]| session.read(some, TimestampsToReturn::Neither, 0.0).await;
+    session::in_requests(&wanted, read).await
+}
+
 /// The inner error is of this node alone.
 pub async fn children(
     session: &Session,

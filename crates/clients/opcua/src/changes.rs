@@ -53,27 +53,30 @@ struct Subscription {
 }
 
 impl Changes {
-    /// Call it after each read. It fails while there is no subscription.
-    pub async fn tend(&mut self, session: &Session, id: &NodeId, read: Reading) -> Result<()> {
-        if let Err(failure) = self.renew(session, id, read).await {
+    /// Call it before each read is weighed. It does nothing while there is a subscription.
+    pub async fn subscribe(&mut self, session: &Session, id: &NodeId) {
+        if self.subscription.is_none()
+            && uptime() >= self.try_at
+            && let Err(failure) = self.try_to_subscribe(session, id).await
+        {
             self.failure = format!("{failure:#}");
+        }
+    }
+
+    /// Call it after each [`take`](Changes::take). It gives up a subscription that has failed, and fails while there
+    /// is none.
+    pub async fn tend(&mut self, session: &Session, read: Reading) -> Result<()> {
+        if let Some(Err(failure)) = self.subscription.as_mut().map(|it| it.check(read))
+            && let Some(ended) = self.subscription.take()
+        {
+            self.failure = format!("{failure:#}");
+            let _ = session.delete_subscription(ended.id).await;
         }
         ensure!(self.subscription.is_some(), self.failure.clone());
         Ok(())
     }
 
-    /// Subscribes if that is due, and gives up a subscription that has failed.
-    async fn renew(&mut self, session: &Session, id: &NodeId, read: Reading) -> Result<()> {
-        if let Some(subscription) = &mut self.subscription {
-            let Err(failure) = subscription.check(read) else { return Ok(()) };
-            let id = subscription.id;
-            self.subscription = None;
-            let _ = session.delete_subscription(id).await;
-            return Err(failure);
-        }
-        if uptime() < self.try_at {
-            return Ok(());
-        }
+    async fn try_to_subscribe(&mut self, session: &Session, id: &NodeId) -> Result<()> {
         self.try_at = uptime() + RETRY;
         let (sender, messages) = mpsc::channel();
         let (every, told) = (SAMPLE_EVERY, Told(sender));

@@ -104,6 +104,13 @@ impl TryFrom<String> for Address {
     }
 }
 
+impl std::fmt::Display for Address {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.namespace.iter().try_for_each(|uri| write!(out, "nsu={uri};"))?;
+        self.id.fmt(out)
+    }
+}
+
 impl Address {
     /// The standard fixes only the first two namespaces' numbers.
     fn may_move(&self) -> bool {

@@ -21,7 +21,6 @@ use opcua::types::{
     ChannelSecurityToken, DateTime, DecodingOptions, EndpointDescription, Error, StatusCode,
 };
 use tokio::io::AsyncRead;
-use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec, length_delimited};
 use tokio_util::io::StreamReader;
@@ -43,8 +42,8 @@ pub struct Adapted {
 }
 
 pub struct AdaptedConnector {
-    url: String,
-    own_key: Arc<PrivateKey>,
+    pub url: String,
+    pub own_key: Arc<PrivateKey>,
 }
 
 pub struct AdaptedTransport {
@@ -71,7 +70,7 @@ impl AdaptedConnector {
     ) -> Result<StreamConnection<Reader, OwnedWriteHalf>, Error> {
         let (host, port) = hostname_port_from_url(&self.url, DEFAULT_OPC_UA_SERVER_PORT)
             .map_err(|status| Error::new(status, "its url names no host"))?;
-        let socket = TcpStream::connect(format!("{host}:{port}")).await;
+        let socket = tidewatch_bridge::dial(format!("{host}:{port}")).await;
         let (reader, writer) = socket
             .map_err(|cause| Error::new(StatusCode::BadCommunicationError, cause))?
             .into_split();

@@ -2,8 +2,8 @@
 //!
 //! Any value but `true` is a `false`, whatever state its server is in, unless the value is null or Bad: a controller
 //! that is switched off reads so. A `true` counts only if it is plainly good, its server is [sound](crate::health) and
-//! [names this turbine](crate::naming), [its changes are notified](crate::changes), and the address named the same
-//! variable before and after it was read.
+//! [names this turbine](crate::naming), [its changes are notified](crate::changes), the source has been
+//! [tested](crate::trial), and the address named the same variable before and after it was read.
 
 use std::convert::Infallible;
 use std::thread;
@@ -22,6 +22,7 @@ use crate::grants::SAMPLE_EVERY;
 use crate::health::{Health, health_of};
 use crate::naming::{NEVER_NAMED, NO_TURBINE, Naming};
 use crate::strays::Strays;
+use crate::trial::Trial;
 use crate::{browse, status};
 
 const REMIND_EVERY: Duration = Duration::from_secs(60);
@@ -35,6 +36,7 @@ pub struct Follower<'a> {
     variable: Variable,
     changes: Changes,
     naming: Naming<'a>,
+    trial: Trial<'a>,
     word: IsolationReport,
     /// A `false` was heard, and the server has yet to be asked whose it is.
     has_unplaced_false: bool,
@@ -48,6 +50,7 @@ impl<'a> Follower<'a> {
         strays: &'a Strays<'a>,
         source: &'a Source,
         naming: Naming<'a>,
+        trial: Trial<'a>,
     ) -> Self {
         let word = IsolationReport::on(&source.name, Speaker::new(rand::random()), to);
         let (variable, changes, has_unplaced_false, warned) = Default::default();
@@ -58,6 +61,7 @@ impl<'a> Follower<'a> {
             variable,
             changes,
             naming,
+            trial,
             word,
             has_unplaced_false,
             warned,
@@ -110,6 +114,8 @@ impl<'a> Follower<'a> {
         if matches!(reading, Reading::DoubtfulFalse | Reading::Good(false)) {
             self.has_unplaced_false = true;
             self.hear(Heard::False, sight);
+        } else if reading == Reading::BadFalse {
+            self.hear(Heard::BadFalse, sight);
         }
     }
 
@@ -156,19 +162,20 @@ impl<'a> Follower<'a> {
     pub async fn follow(&mut self, session: &Session, address: &Address) -> Result<Infallible> {
         let id = address.resolve(session).await?;
         loop {
-            let (sight, asked) = (self.sight(), uptime());
-            let data = browse::read(session, &id, AttributeId::Value).await?;
+            let (view, asked) = (self.to.watch.view(), uptime());
+            let sight = view.as_ref().map(|it| it.sight(&self.source.name));
+            let mut data = browse::read(session, &id, AttributeId::Value).await?;
             // The session may end at the next question.
             self.hear_if_false(reading(&data), sight);
-            let is_true = reading(&data) == Reading::Good(true);
-            let naming = self.naming.check(session, &id, is_true, &self.to.watch).await;
+            self.changes.subscribe(session, &id).await;
+            let naming = self.check_naming(session, &id, &mut data).await?;
             let (named, health) =
                 tokio::try_join!(address.resolve(session), health_of(self.source, session))?;
             ensure!(named == id, "it has numbered its namespaces anew");
             let is_sound = health == Health::Sound && naming.is_ok();
             self.hear_changes(is_sound);
             self.place_false();
-            let subscription = self.changes.tend(session, &id, reading(&data)).await;
+            let subscription = self.changes.tend(session, reading(&data)).await;
 
             let reading = match reading(&data) {
                 Reading::Good(true) if !self.changes.is_true() => Reading::Unreadable,
@@ -177,16 +184,48 @@ impl<'a> Follower<'a> {
             };
             let heard =
                 self.variable.read((reading, asked), sight.as_ref(), |it| self.word.is_own(it));
+            let trial = self.trial.follow(reading, view.as_deref(), self.naming.is_only_boolean());
+            let heard = if trial.is_ok() { heard } else { heard.without_vouching() };
             match heard {
-                Heard::False => {}
+                Heard::False | Heard::BadFalse => {}
                 Heard::Gap if is_sound && subscription.is_ok() => self.hear_silence(sight),
                 _ => self.hear(heard, sight),
             }
             let live = sight.and_then(|it| it.lockout);
             let is_stuck = live.is_some_and(|it| self.variable.is_stuck(heard, it));
-            self.explain(&data, health, [naming, subscription], is_stuck);
+            self.explain(&data, health, [naming, subscription, trial], is_stuck);
             self.wait(session, &id).await?;
         }
+    }
+
+    /// A look through a crowded folder is slow, so the boolean is read meanwhile. If a read is not `true`, it
+    /// takes the place of `data`. The inner error is the check's.
+    async fn check_naming(
+        &mut self,
+        session: &Session,
+        id: &NodeId,
+        data: &mut DataValue,
+    ) -> Result<Result<()>> {
+        let (mut naming, watch) = (self.naming.clone(), &self.to.watch);
+        let is_true = reading(data) == Reading::Good(true);
+        let listen = async {
+            loop {
+                self.wait(session, id).await?;
+                let next = browse::read(session, id, AttributeId::Value).await?;
+                self.hear_changes(false);
+                self.hear_if_false(reading(&next), None);
+                self.give(None);
+                if reading(&next) != Reading::Good(true) {
+                    *data = next;
+                }
+            }
+        };
+        let checked = tokio::select! {
+            checked = naming.check(session, id, is_true, watch) => Ok(checked),
+            failure = listen => failure,
+        };
+        self.naming = naming;
+        checked
     }
 
     async fn wait(&mut self, session: &Session, id: &NodeId) -> Result<()> {
@@ -205,25 +244,26 @@ impl<'a> Follower<'a> {
         &mut self,
         data: &DataValue,
         health: Health,
-        checks: [Result<()>; 2],
+        checks: [Result<()>; 3],
         is_stuck: bool,
     ) {
         if let Some(slip) = self.slip() {
             return self.warn(format!("{slip}. {FOR_ALL}"));
         }
         let warning = match checks {
-            [Err(why), _] if self.naming.agrees() == Some(false) => format!("{why:#}. {FOR_ALL}"),
-            [Err(why), _] => format!("{why:#}. No true counts"),
-            [_, Err(why)] => format!("no true counts without a subscription: {why:#}"),
+            [Err(why), ..] if self.naming.agrees() == Some(false) => format!("{why:#}. {FOR_ALL}"),
+            [Err(why), ..] => format!("{why:#}. No true counts"),
+            [_, Err(why), _] => format!("no true counts without a subscription: {why:#}"),
             _ if health != Health::Sound => {
                 format!(
                     "no true counts, since its server's state or service level is {health:?}. \
                     If the server never sets a level, give its source has_no_service_level = true"
                 )
             }
-            _ if reading(data) == Reading::Unreadable => {
+            _ if matches!(reading(data), Reading::Unreadable | Reading::BadFalse) => {
                 format!("it gives no good boolean for its isolation: {}", data.status())
             }
+            [.., Err(why)] => format!("no true counts, since {why:#}"),
             _ if is_stuck => "its true does not answer the last retraction. \
                 It must turn false and true again, or an operator give the word"
                 .into(),
@@ -268,9 +308,10 @@ pub fn reading(data: &DataValue) -> Reading {
     match &data.value {
         Some(Variant::Boolean(it)) if status::is_plainly_good(data.status()) => Reading::Good(*it),
         // A program that is loaded again may give the variable another type.
-        Some(it) if may_be_false(it) && status::quality(data.status()) != Quality::Bad => {
-            Reading::DoubtfulFalse
-        }
+        Some(it) if may_be_false(it) => match status::quality(data.status()) {
+            Quality::Bad => Reading::BadFalse,
+            _ => Reading::DoubtfulFalse,
+        },
         _ => Reading::Unreadable,
     }
 }
@@ -309,8 +350,8 @@ mod tests {
         for value in [Variant::Byte(0), Variant::Double(0.0), "FALSE".into(), vec![false].into()] {
             assert_eq!(read(value, StatusCode::Good), DoubtfulFalse);
         }
-        assert_eq!(read(false, StatusCode::BadNoCommunication), Unreadable);
-        assert_eq!(read(false, 0x18), Unreadable);
+        assert_eq!(read(false, StatusCode::BadNoCommunication), BadFalse);
+        assert_eq!(read(false, 0x18), BadFalse);
         assert_eq!(read(Variant::Empty, StatusCode::Good), Unreadable);
     }
 

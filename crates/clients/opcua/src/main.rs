@@ -23,6 +23,7 @@ mod server;
 mod session;
 mod status;
 mod strays;
+mod trial;
 mod undecodable;
 mod values;
 
@@ -45,6 +46,7 @@ use self::config::Config;
 use self::identity::Identity;
 use self::naming::Naming;
 use self::strays::Strays;
+use self::trial::Trial;
 use self::undecodable::Undecodable;
 
 #[cfg(panic = "abort")]
@@ -96,6 +98,7 @@ fn run(args: &Args) -> Result<()> {
         &Outlets { node: node.clone(), watch: watch.clone(), reporter: reporter.clone(), owed };
     let strays = &Strays::new(to);
     let named = &Notebook::open(pki.join("named.json"), "a bridge's list of named servers", &[]);
+    let tested = &Notebook::open(pki.join("tested.json"), "a bridge's list of tested sources", &[]);
     // Salvaged settings may have lost a source. No sound source has this name.
     strays.set_doubt("/", *is_salvaged);
 
@@ -124,8 +127,9 @@ fn run(args: &Args) -> Result<()> {
                 threads.spawn(|| for_ever(&format!("reading {}", source.name), run));
             }
             let Some(variable) = &source.isolated else { continue };
-            let mut word =
-                isolation::Follower::new(to, strays, source, Naming::of(source, sources, named));
+            let naming = Naming::of(source, sources, named);
+            let trial = Trial::of((source, variable), sources, tested, !naming.is_in_doubt());
+            let mut word = isolation::Follower::new(to, strays, source, naming, trial);
             let run = move || {
                 let follow = async |session: &_| word.follow(session, variable).await;
                 let failure = block_on(async {

@@ -8,7 +8,9 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use opcua::client::Session;
-use opcua::types::{AttributeId, BrowseDirection, DataTypeId, NodeId, StatusCode, Variant};
+use opcua::types::{
+    AttributeId, BrowseDirection, DataTypeId, DataValue, NodeId, StatusCode, Variant,
+};
 use tidewatch_api_types::Quality;
 use tidewatch_bridge::{Notebook, Watch};
 use tidewatch_ledger::{has_same_readings, is_same_name};
@@ -28,6 +30,7 @@ const OWN_FOLDER: &str = "so nothing shows whose boolean that is. \
     Give each turbine its own folder or namespace at the server";
 
 /// Of one source, across its sessions.
+#[derive(Clone)]
 pub struct Naming<'a> {
     source: &'a Source,
     /// All of the bridge's sources, this one among them.
@@ -36,6 +39,8 @@ pub struct Naming<'a> {
     named: &'a Notebook,
     /// No neighbour's name was beside the boolean when this session last looked.
     is_alone: bool,
+    /// Nor was any other boolean.
+    is_only_boolean: bool,
     was_true: bool,
     /// The string, once this session has found it.
     string: Option<NodeId>,
@@ -47,7 +52,16 @@ pub struct Naming<'a> {
 impl<'a> Naming<'a> {
     pub fn of(source: &'a Source, sources: &'a [Source], named: &'a Notebook) -> Naming<'a> {
         let agrees = source.turbine.is_none().then_some(false);
-        Naming { source, sources, named, is_alone: false, was_true: false, string: None, agrees }
+        Naming {
+            source,
+            sources,
+            named,
+            is_alone: false,
+            is_only_boolean: false,
+            was_true: false,
+            string: None,
+            agrees,
+        }
     }
 
     pub fn lose_session(&mut self) {
@@ -57,6 +71,11 @@ impl<'a> Naming<'a> {
     /// `None` until the server has been asked.
     pub fn agrees(&self) -> Option<bool> {
         self.agrees
+    }
+
+    /// Whether the server has no other boolean that its turbine's name could go with.
+    pub fn is_only_boolean(&self) -> bool {
+        self.is_alone && self.is_only_boolean
     }
 
     /// Neither this process nor an earlier one has heard the server name the source's turbine.
@@ -103,13 +122,13 @@ impl<'a> Naming<'a> {
                 ensure!(!is_true, "the node has yet to give its register");
                 return Ok(());
             };
-            let strings = strings_beside(session, boolean).await?;
+            let (strings, has_booleans) = look_beside(session, boolean).await?;
             let is_a_neighbour = |it: &&String| view.is_registered(it) && !is_same_name(it, &given);
             if let Some(neighbour) = strings.iter().find(is_a_neighbour) {
                 self.agrees = Some(false);
                 bail!("a string beside its `isolated` names {neighbour:.64}, {OWN_FOLDER}");
             }
-            self.is_alone = true;
+            (self.is_alone, self.is_only_boolean) = (true, !has_booleans);
         }
         Ok(())
     }
@@ -153,23 +172,32 @@ impl<'a> Naming<'a> {
     }
 }
 
-/// The values of the strings in the boolean's folders and namespace.
-async fn strings_beside(session: &Session, boolean: &NodeId) -> Result<Vec<String>> {
-    let (string_type, mut strings) = (Variant::from(NodeId::from(DataTypeId::String)), Vec::new());
+/// Gives the values of the strings in the boolean's folders and namespace, and whether another boolean may be there.
+async fn look_beside(session: &Session, boolean: &NodeId) -> Result<(Vec<String>, bool)> {
+    let mut ids = Vec::new();
     for parent in parents(session, boolean).await?? {
         let siblings = browse::children(session, &parent).await??.into_iter();
-        for id in siblings.map(|it| it.node_id.node_id) {
-            if id.namespace == boolean.namespace
-                && browse::read(session, &id, AttributeId::DataType).await?.value.as_ref()
-                    == Some(&string_type)
-                && let Some(Variant::String(text)) =
-                    browse::read(session, &id, AttributeId::Value).await?.value
-            {
-                strings.push(text.to_string());
-            }
-        }
+        ids.extend(siblings.map(|it| it.node_id.node_id));
     }
-    Ok(strings)
+    let is_listed = ids.contains(boolean);
+    ids.retain(|it| it.namespace == boolean.namespace && it != boolean);
+    let types = browse::read_all(session, &ids, AttributeId::DataType).await?;
+    let of_type = |kind: DataTypeId| {
+        let kind = Some(Variant::from(NodeId::from(kind)));
+        Vec::from_iter(
+            ids.iter().zip(&types).filter(|it| it.1.value == kind).map(|it| it.0.clone()),
+        )
+    };
+    let text = |it: DataValue| match it.value {
+        Some(Variant::String(text)) => Some(text.to_string()),
+        _ => None,
+    };
+    let strings =
+        browse::read_all(session, &of_type(DataTypeId::String), AttributeId::Value).await?;
+    let has_booleans = [DataTypeId::Boolean, DataTypeId::BaseDataType]
+        .into_iter()
+        .any(|it| !of_type(it).is_empty());
+    Ok((strings.into_iter().filter_map(text).collect(), has_booleans || !is_listed))
 }
 
 /// The inner error is of this node alone.

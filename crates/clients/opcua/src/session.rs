@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::net::IpAddr;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -19,7 +20,7 @@ use x509_parser::parse_x509_certificate;
 
 use crate::chains;
 use crate::config::Source;
-use crate::connection::Adapted;
+use crate::connection::{Adapted, AdaptedConnector};
 use crate::identity::{APPLICATION, Identity};
 
 /// Best first. The older ones rest on SHA-1.
@@ -65,13 +66,15 @@ pub async fn run(
         .max_chunk_count(MESSAGE_BYTES_MAX / CHUNK_BYTES_MIN)
         .client()
         .map_err(|faults| anyhow!(faults.join(", ")))?;
-    let offered = timeout(SILENCE_MAX, client.get_server_endpoints_from_url(source.url.as_str()));
+    let own_key = client.certificate_store().read().read_own_pkey().map_err(|it| anyhow!(it))?;
+    let own_key = Arc::new(own_key);
+    let connector = AdaptedConnector { url: source.url.clone(), own_key: own_key.clone() };
+    let offered = timeout(SILENCE_MAX, client.get_server_endpoints_from_url(connector));
     let mut endpoint = best(offered.await.context("no answer")??)?;
     // Its certificate must name the host that we were given, not one that it chose.
     endpoint.endpoint_url = UAString::from(&source.url);
     endpoint.server_certificate = chains::leaf(&endpoint.server_certificate);
     check_certificate(&endpoint, identity)?;
-    let own_key = client.certificate_store().read().read_own_pkey().map_err(|it| anyhow!(it))?;
     let user = source.login.as_ref().map_or(IdentityToken::Anonymous, |login| {
         IdentityToken::new_user_name(&login.user, login.password.as_str())
     });
@@ -79,7 +82,7 @@ pub async fn run(
         .session_builder()
         .connect_to_endpoint_directly(endpoint)?
         .user_identity_token(user)
-        .with_connector(Adapted { own_key: own_key.into() })
+        .with_connector(Adapted { own_key })
         .build(client.certificate_store().clone())?;
 
     let work = async {

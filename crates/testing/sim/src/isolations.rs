@@ -224,6 +224,7 @@ impl Site {
         let bridge = self.bridge.as_ref().filter(|it| it.is_running);
         let Some((bridge, node)) = bridge.zip(host.node_mut()) else { return };
         let turbines = vec![Listened {
+            warning: None,
             turbine: self.turbine.clone(),
             connection: Some(bridge.connection),
             isolated: lockout.filter(|_| bridge.heard.1),

@@ -5,6 +5,7 @@
 //! refusal of what was never sent is reported as one. All but `final` says that others may not know.
 
 use std::process::ExitCode;
+use std::sync::Mutex;
 use std::thread;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -23,6 +24,9 @@ use crate::signing::{self, Signer};
 
 const USE_THE_RADIO: &str = "Other nodes may still call the turbine safe: warn the crew by radio, and say it again at another node.";
 
+/// Half of the drafts that a node keeps for one token. Each draft past those takes the place of the oldest.
+const DRAFTS_OPEN_MAX: usize = 64;
+
 impl Terms {
     /// With a key it is that person's isolation report, and each key's owner says it. Without, it
     /// is the node's own. Any number of turbines is taken, and no trouble with one holds up
@@ -34,6 +38,7 @@ impl Terms {
                 && key.bytes().all(|it| matches!(it, b' '..=b'~'))
         };
         let (mut key, files) = (self.idempotency_key.as_deref(), self.keys.files());
+        let lanes = [const { Mutex::new(()) }; DRAFTS_OPEN_MAX];
         let outcome = thread::scope(|scope| {
             let mut parts = Vec::new();
             // The first person's isolation report is on its way while the next types a passphrase.
@@ -47,9 +52,14 @@ impl Terms {
                         terms.waiter = self.waiter.for_part(given, "");
                     }
                     let key = key.map(|key| terms.waiter.own_key(key)).filter(is_sound);
-                    let signer = signer.clone();
+                    let (signer, lane) = (signer.clone(), &lanes[parts.len() % DRAFTS_OPEN_MAX]);
                     parts.push(scope.spawn(move || {
-                        let said = terms.say(client, given, signer, &key.unwrap_or_else(fresh_key));
+                        let said = terms.say(
+                            (client, lane),
+                            given,
+                            signer,
+                            &key.unwrap_or_else(fresh_key),
+                        );
                         match turbines {
                             [_] => said,
                             _ => said.context(format!("for {given} alone")),
@@ -67,23 +77,24 @@ impl Terms {
 
     fn say(
         &self,
-        client: &Client,
+        (client, lane): (&Client, &Mutex<()>),
         given: &str,
         mut signer: Option<Signer>,
         key: &str,
     ) -> Result<ExitCode> {
         let body = |field: &str| json!({"kind": "isolation", field: given, "isolated": false, "reason": self.reason});
         let mut attempt = |field: &str, key: &str| match &mut signer {
-            Some(signer) => match send_signed(client, body(field), signer, key) {
-                // The draft was lost with its node. One too many costs only a further isolation
-                // report.
-                Err(Failure::NotTaken(it) | Failure::Unknown(ClientError::Problem(it)))
-                    if it.status == 404 =>
-                {
-                    send_signed(client, body(field), signer, key)
-                }
-                sent => sent,
-            },
+            Some(signer) => {
+                let _turn = lane.lock();
+                // The draft was lost with its node, or made room for another. One too many costs only a
+                // further isolation report.
+                let is_kept = |sent: &Result<Sent, Failure>| !matches!(sent, Err(Failure::NotTaken(it) | Failure::Unknown(ClientError::Problem(it))) if it.status == 404);
+                let mut tries = (0..2).map(|_| send_signed(client, body(field), signer, key));
+                tries.find(is_kept).unwrap_or_else(|| {
+                    or_unsigned::<()>(Err(anyhow!("the node has twice lost the draft")));
+                    send_unsigned(client, &body(field), key)
+                })
+            }
             None => send_unsigned(client, &body(field), key),
         };
         let sent = match meaning(client, given) {

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewatch_api_types::record::name;
-use tidewatch_api_types::{FleetLacks, Isolated, IsolationState, WhyUnknown};
+use tidewatch_api_types::{FleetLacks, Isolated, IsolationState, ProvingWarning, WhyUnknown};
 use tidewatch_fleet::{Hash, Now};
 use tidewatch_ledger::{Ledger, Lockout};
-use tidewatch_node::presence::{Doubt, Silence, platform_of};
+use tidewatch_node::presence::{Doubt, Silence, Warning, platform_of};
 use tidewatch_node::{Isolation, Node, PROOF_WAIT, Status};
 use tidewatch_storage::folder::tokens::Bearer;
 use tokio::time::{Instant, sleep};
@@ -28,9 +28,9 @@ pub(super) fn isolation_state(
 ) -> IsolationState {
     let (member, word) = (|id| name(ledger.roster(), id), lockout.isolation.as_ref());
     let known = |state, detail: &str| {
-        let (why, since, rests_on, plant_heard, fleet_lacks) = Default::default();
+        let (why, since, rests_on, plant_heard, warning, fleet_lacks) = Default::default();
         let detail = detail.into();
-        IsolationState { state, why, since, rests_on, plant_heard, fleet_lacks, detail }
+        IsolationState { state, why, since, rests_on, plant_heard, warning, fleet_lacks, detail }
     };
     let unknown =
         |why, detail: &str| IsolationState { why: Some(why), ..known(Isolated::Unknown, detail) };
@@ -132,6 +132,20 @@ pub(super) fn isolation_state(
 pub(super) fn inherited_bar(ledger: &Ledger, lockout: &Lockout) -> Option<u64> {
     let stands = lockout.retraction.is_none() && lockout.isolation.is_none();
     ledger.bar_to_answer(lockout).filter(|_| stands)
+}
+
+/// Adds what the turbine's platform has against the proving that the turbine is isolated on.
+pub(super) fn warned(mut state: IsolationState, warning: Option<Warning>) -> IsolationState {
+    state.warning = warning.filter(|_| state.state == Isolated::Isolated).map(proving_warning);
+    state.detail.extend(state.warning.iter().flat_map(|it| [" ", it.text()]));
+    state
+}
+
+pub(super) fn proving_warning(warning: Warning) -> ProvingWarning {
+    match warning {
+        Warning::BadFalse => ProvingWarning::BadFalse,
+        Warning::FalseMayBeLost => ProvingWarning::FalseMayBeLost,
+    }
 }
 
 fn explain(silence: Silence, platform: &str) -> (WhyUnknown, String) {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use axum::extract::State;
-use tidewatch_api_types::{Listened, Listening};
+use tidewatch_api_types::{Listened, Listening, ProvingWarning};
 use tidewatch_node::TICK;
 use tidewatch_node::presence::{self, Report};
 use tokio::time::{Instant, sleep};
@@ -61,6 +61,10 @@ fn report_of(listening: &Listening, start: u32, now: Duration) -> Report {
         isolated: issued.and(it.isolated),
         quiet: Duration::from_secs(it.quiet_s.unwrap_or(0).into()),
         not_isolated: it.not_isolated_s.map(|it| Duration::from_secs(it.into())),
+        warning: it.warning.map(|it| match it {
+            ProvingWarning::BadFalse => presence::Warning::BadFalse,
+            ProvingWarning::FalseMayBeLost => presence::Warning::FalseMayBeLost,
+        }),
     };
     Report {
         bridge: listening.bridge.clone(),

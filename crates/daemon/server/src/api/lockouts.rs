@@ -19,6 +19,7 @@ use utoipa::IntoParams;
 
 use super::extract::{Json, Path, Query};
 use super::freshness::{Pace, Patience, Staleness};
+use super::isolation_state::{isolation_state, warned};
 use super::register::explain;
 use super::short_id::ShortId;
 use super::{Api, Problem, stops};
@@ -52,8 +53,9 @@ pub async fn lockouts(
     api.read_isolation(asked, Pace::Shared, all, move |node, status, now| {
         let (ledger, current) = (node.ledger(), status.state == tidewatch_node::State::Live);
         let (is_safe, isolation) = (node.boardable(now), node.isolation(now));
+        let warning = node.proving_warning(now);
         let state = |it: &ledger::Lockout| {
-            (it.turbine.clone(), super::isolation_state::isolation_state(ledger, it, isolation(it)))
+            (it.turbine.clone(), warned(isolation_state(ledger, it, isolation(it)), warning(it)))
         };
         let obstacle = stops::obstacle(node, now);
         let safe = ledger.lockouts().filter(|lockout| current && is_safe(lockout));
@@ -173,10 +175,9 @@ pub async fn situation(
                 current,
                 as_of: status.as_of.into(),
                 lockout: shown_lockout(lockout, ledger),
-                isolation_state: super::isolation_state::isolation_state(
-                    ledger,
-                    lockout,
-                    node.isolation(now)(lockout),
+                isolation_state: warned(
+                    isolation_state(ledger, lockout, node.isolation(now)(lockout)),
+                    node.proving_warning(now)(lockout),
                 ),
                 safe_to_board: current && node.boardable(now)(lockout),
                 obstacle: stops::obstacle(node, now)(lockout),

@@ -18,6 +18,7 @@ use utoipa::ToSchema;
 
 use super::extract::{Json, Path, Query};
 use super::freshness::{Pace, Patience, Staleness, Tense, persist};
+use super::isolation_state::{isolation_state, warned};
 use super::{Api, Problem, Time, lockouts, proofs};
 use crate::permit;
 
@@ -79,8 +80,7 @@ pub(super) async fn issue(
                         time,
                         node.ledger().basis_to_board(lockout, time),
                         node.ledger().permitted(lockout),
-                        super::isolation_state::isolation_state(node.ledger(), lockout, known)
-                            .plant_heard,
+                        warned(isolation_state(node.ledger(), lockout, known), node.proving_warning(now)(lockout)),
                     ))
                 }
                 known
@@ -94,7 +94,7 @@ pub(super) async fn issue(
                     Err(Problem::unavailable("not_current", "its platform has yet to be heard"))
                 }
                 other => Err(refusal(
-                    super::isolation_state::isolation_state(node.ledger(), lockout, other).detail,
+                    isolation_state(node.ledger(), lockout, other).detail,
                 )),
             }
         })
@@ -116,7 +116,8 @@ pub(super) async fn issue(
     let Proof::Finality(proof) = proofs::prove(api, id, current, patience).await? else {
         return Err(not_safe());
     };
-    let (latest, checked, basis, permitted, plant_heard) = last_change().await?;
+    let (latest, checked, basis, permitted, state) = last_change().await?;
+    let plant_heard = state.plant_heard;
     if latest != position {
         return Err(Problem::unavailable("not_certified", "it has just changed again; ask again"));
     }
@@ -145,6 +146,7 @@ pub(super) async fn issue(
         people: boarding.people,
         isolated: true,
         plant_heard,
+        warning: state.warning.map(|it| it.text().into()),
         proved_dead: match boarding.isolated {
             ledger::Basis::ProvedDead(it) => Some(it.into()),
             _ => None,

@@ -226,6 +226,11 @@ impl Ledger {
         self.work.needs_its_plant(lockout)
     }
 
+    /// Whether that would be so once the turbine's plant had been heard.
+    pub fn may_need_its_plant(&self, lockout: &Lockout) -> bool {
+        self.work.may_need_its_plant(lockout)
+    }
+
     /// The position that a manual report or a proving must name: that of the lockout's last retraction, or
     /// else of the plant's bar that the lockout began under.
     pub fn bar_to_answer(&self, lockout: &Lockout) -> Option<u64> {

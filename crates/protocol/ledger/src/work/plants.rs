@@ -66,6 +66,12 @@ impl Work {
             && self.plants().is_some_and(|it| !it.older_lockouts.contains(&lockout.id))
     }
 
+    /// Whether that would be so once the turbine were marked, and nothing yet says whether it has a plant.
+    pub fn may_need_its_plant(&self, lockout: &Lockout) -> bool {
+        self.has_a_plant(&lockout.turbine).is_none()
+            && self.plants().is_some_and(|it| !it.older_lockouts.contains(&lockout.id))
+    }
+
     /// The position of the bar that it began under, unless a later NOT isolated has taken that one's place.
     pub fn inherited_bar(&self, lockout: &Lockout) -> Option<u64> {
         self.plants()?

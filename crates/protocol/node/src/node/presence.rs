@@ -10,7 +10,7 @@ use tidewatch_observed::sessions::{Heard, List};
 
 use super::{Node, State};
 use crate::presence::message::Message as Said;
-use crate::presence::{DARK_AFTER, Output, PlatformsReport, Silence, World};
+use crate::presence::{DARK_AFTER, Output, PlatformsReport, Silence, Warning, World};
 use crate::wire::{Message, Post, Unrouted};
 use crate::{Effect, Lane};
 
@@ -108,6 +108,15 @@ impl Node {
                     None => Isolation::NoWord,
                 },
             }
+        }
+    }
+
+    /// Gives what a lockout's platform has against the proving that the turbine is safe on.
+    pub fn proving_warning(&self, now: Now) -> impl Fn(&Lockout) -> Option<Warning> {
+        let (world, time) = (self.world(now), self.alarm_time(now));
+        move |lockout| match lockout.basis(time)? {
+            Basis::ProvedDead(_) => self.presence.warning(&world, lockout),
+            _ => None,
         }
     }
 

@@ -51,6 +51,16 @@ pub struct Listened {
     pub quiet: Duration,
     /// Since it last said "not isolated", while that is its last report. To the second.
     pub not_isolated: Option<Duration>,
+    pub warning: Option<Warning>,
+}
+
+/// Why a turbine that is proved dead may be running. The greater is the graver.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Warning {
+    /// Its plant says "not isolated" with a bad quality.
+    BadFalse,
+    /// Its bridge did not listen for part of the proving, and its plant has not spoken since.
+    FalseMayBeLost,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -179,6 +189,12 @@ impl Bridges {
         let mut lines =
             self.reports.values().filter(|it| it.counts(now)).flat_map(|it| &it.turbines);
         lines.any(|it| it.turbine != ANY_TURBINE && is_same_name(&it.turbine, turbine))
+    }
+
+    /// The gravest that any bridge gives for this turbine.
+    pub fn warning(&self, now: Duration, turbine: &str) -> Option<Warning> {
+        let lines = self.reports.values().filter(|it| it.counts(now)).flat_map(|it| &it.turbines);
+        lines.filter_map(|it| it.warning.filter(|_| is_same_name(&it.turbine, turbine))).max()
     }
 
     /// None if that listener is silent.

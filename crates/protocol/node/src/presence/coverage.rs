@@ -303,6 +303,12 @@ impl Coverage {
         matches!(self.ended, Some(Ended::Lost(_)))
     }
 
+    /// Whether its report was given beside a plant that a bridge knows of, and does not hear.
+    pub fn has_a_quiet_plant(&self) -> bool {
+        let mut links = self.isolation_report.iter().flat_map(|it| &it.links);
+        links.any(|(it, link)| it.turbine != ANY_TURBINE && matches!(link, Link::Quiet(_)))
+    }
+
     pub fn has_a_report(&self) -> bool {
         self.isolation_report.is_some()
     }

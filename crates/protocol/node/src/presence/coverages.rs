@@ -22,7 +22,7 @@ use tidewatch_ledger::{Ledger, has_same_readings, is_same_name, skeleton};
 
 use super::bridges::{
     ANY_TURBINE, Bridges, FALSE_COUNTS_FOR, LISTENERS_MAX, Listener, Report, ReportTooLarge,
-    TURBINE_BYTES_MAX,
+    TURBINE_BYTES_MAX, Warning,
 };
 use super::coverage::{Coverage, Ended};
 use super::duties::rows_of;
@@ -199,6 +199,10 @@ impl Coverages {
         self.bridges.name(now, turbine)
     }
 
+    pub fn warning(&self, now: Duration, turbine: &str) -> Option<Warning> {
+        self.bridges.warning(now, turbine)
+    }
+
     /// The names under which bridges have lately reported a `false`, and no `true` since.
     pub fn running(&self, now: Duration) -> impl Iterator<Item = &str> {
         self.bridges.running(now)
@@ -342,6 +346,11 @@ impl Coverages {
             let is_plant_heard = !coverage.confirming(lockout, &reports).is_empty();
             Ok(Vouched { quiet: coverage.vouch(lockout, &reports)?, is_plant_heard })
         })
+    }
+
+    pub fn has_a_quiet_plant(&mut self, turbine: &str) -> bool {
+        let key = self.kept.own(turbine);
+        self.kept.all[&key].has_a_quiet_plant()
     }
 
     pub fn has(&self, turbine: &str) -> bool {

@@ -13,12 +13,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewatch_fleet::{Hash, MemberId, MemberSet, Timestamp};
-use tidewatch_ledger::Lockout;
+use tidewatch_ledger::{Ledger, Lockout};
 
 use super::duties::{Duty, Giver, platform_of};
 use super::heartbeats::{Said, VESSEL_SPAN};
 use super::message::{Doubt, Tag};
-use super::{DELAY_MAX, Presence, World, source_interval};
+use super::{DELAY_MAX, Presence, Warning, World, source_interval};
 
 /// A platform has a few turbines. Past half so many lockouts, the rest are unknown.
 pub(super) const REPORTS_MAX: usize = 2048;
@@ -59,6 +59,16 @@ impl Presence {
                 _ if retracted.contains(&lockout) || coverages.is_contradicted(now, turbine) => {
                     Err(Doubt::Retracting)
                 }
+                // The plant has never spoken, so the ledger has not marked the turbine. It may be running.
+                Some(Giver::Person)
+                    if world
+                        .ledger
+                        .lockout_on(turbine)
+                        .is_some_and(|it| world.ledger.may_need_its_plant(it))
+                        && coverages.has_a_quiet_plant(turbine) =>
+                {
+                    Err(Doubt::PlantSilent)
+                }
                 Some(_) => coverages.vouch(now, lockout, turbine),
                 None => continue,
             };
@@ -70,13 +80,22 @@ impl Presence {
                 isolation_reports.insert(Tag::of_plant(lockout), Ok(0));
             }
         }
+        for (lockout, Duty { turbine, .. }) in self.duties.of(world.me).take(most) {
+            let is_proved =
+                || world.ledger.lockout_on(turbine).is_some_and(|it| it.proved_dead.is_some());
+            // A lockout has room for two lines, and a plant that is heard needs no warning.
+            if let Some(warning) = coverages.warning(now, turbine)
+                && is_proved()
+                && !isolation_reports.contains_key(&Tag::of_plant(lockout))
+            {
+                isolation_reports.insert(Tag::of_warning(lockout, warning), Ok(0));
+            }
+        }
         let running = coverages.running(now).filter_map(|it| world.ledger.lockout_on(it));
         let is_anothers = |it: &&Lockout| platform_of(world.ledger, &it.turbine) != Some(world.me);
-        let mut objections = Vec::from_iter(running.filter(is_anothers));
-        // If not all fit, those that could be called safe come first.
-        objections.sort_by_key(|it| last_report_at(it).is_none());
-        let objections = objections.into_iter().take(most.min(REPORTS_AHEAD_MAX));
-        isolation_reports.extend(objections.map(|it| (it.id.into(), Err(Doubt::Retracting))));
+        let objections = objections(world.ledger, Vec::from_iter(running.filter(is_anothers)));
+        isolation_reports
+            .extend(objections.into_iter().take(most).map(|it| (it, Err(Doubt::Retracting))));
         let claims = super::old_claims::claims(world.ledger, |it| coverages.has(it));
         isolation_reports
             .extend(claims.into_iter().take(most / 2).map(|it| (it, Err(Doubt::BridgeSilent))));
@@ -93,8 +112,9 @@ impl Presence {
     fn source(&self, world: &World, lockout: &Lockout) -> Option<(MemberId, Said)> {
         last_report_at(lockout)?;
         let tag = lockout.id.into();
-        let own = (self.said(world, world.me, tag) == RETRACTING).then_some(world.me);
-        if let Some(objector) = own.or_else(|| self.heartbeats.objectors(world.now, tag).next()) {
+        let is_own = |tag| self.said(world, world.me, tag) == RETRACTING;
+        let own = self.tags_against(lockout.id).into_iter().any(is_own).then_some(world.me);
+        if let Some(objector) = own.or_else(|| self.objectors(world.now, lockout.id).next()) {
             return Some((objector, RETRACTING));
         }
         let Duty { platform, isolation_report, .. } = Duty::of(world.ledger, lockout)?;
@@ -105,6 +125,26 @@ impl Presence {
             Said::Stands if stands_in_for_its_plant => (platform, Said::Doubt(Doubt::PlantSilent)),
             said => (platform, said),
         })
+    }
+
+    fn tags_against(&self, lockout: Hash) -> [Tag; 3] {
+        let platform = self.duties.lockouts.get(&lockout).map(|it| it.platform);
+        [lockout.into(), Tag::of_all(platform), Tag::of_all(None)]
+    }
+
+    fn objectors(&self, now: Duration, lockout: Hash) -> impl Iterator<Item = MemberId> {
+        self.tags_against(lockout)
+            .into_iter()
+            .flat_map(move |it| self.heartbeats.objectors(now, it))
+    }
+
+    /// What this lockout's platform is heard to have against its proving.
+    pub fn warning(&self, world: &World, lockout: &Lockout) -> Option<Warning> {
+        let platform = platform_of(world.ledger, &lockout.turbine)?;
+        let is_listed = |it: &Warning| {
+            self.said(world, platform, Tag::of_warning(lockout.id, *it)) == Said::Stands
+        };
+        [Warning::FalseMayBeLost, Warning::BadFalse].into_iter().find(is_listed)
     }
 
     /// Whether the platform still stands by its isolation report is for [`Presence::silence`] to
@@ -137,7 +177,7 @@ impl Presence {
             let proved = lockout.proved_dead.as_ref().and(self.duties.lockouts.get(&id));
             wanted.extend(proved.map(|it| it.platform).filter(is_overdue));
             // An objection must still be held when an isolation report or a proving comes.
-            wanted.extend(self.heartbeats.objectors(now, id.into()).filter(is_overdue));
+            wanted.extend(self.objectors(now, id).filter(is_overdue));
             let at = self.report_seen_at(lockout).unwrap_or(now);
             seen.extend(last_report_at(lockout).map(|agreed| (id, (agreed, at))));
         }
@@ -195,6 +235,22 @@ impl Presence {
             Err(_) => Said::NotYet,
         }
     }
+}
+
+/// Covers each of these lockouts in no more lines than a heartbeat may have. Release 0.4.0 knows only those
+/// that name a lockout, so the lines that are left over name those that could be called safe.
+fn objections(ledger: &Ledger, mut running: Vec<&Lockout>) -> Vec<Tag> {
+    let mut tags = Vec::new();
+    if running.len() > REPORTS_AHEAD_MAX {
+        let platforms =
+            BTreeSet::from_iter(running.iter().map(|it| platform_of(ledger, &it.turbine)));
+        tags.extend(platforms.into_iter().map(Tag::of_all));
+        if tags.len() > REPORTS_AHEAD_MAX / 2 {
+            tags = vec![Tag::of_all(None)];
+        }
+    }
+    running.sort_by_key(|it| last_report_at(it).is_none());
+    tags.into_iter().chain(running.iter().map(|it| it.id.into())).take(REPORTS_AHEAD_MAX).collect()
 }
 
 /// When its platform's isolation report or its proving was agreed, whichever was later.

@@ -5,6 +5,8 @@ use tidewatch_fleet::{
     Crypto, Hash, MemberId, MemberSet, Purpose, Roster, SecretKey, Signature, Statement, Timestamp,
 };
 
+use super::Warning;
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// It is on its way to every node.
@@ -46,6 +48,16 @@ impl Tag {
     pub(super) fn of_plant(lockout: Hash) -> Tag {
         Hash::of("plant of a lockout", &lockout).into()
     }
+
+    /// A heartbeat lists this while a bridge gives the warning, and the lockout is proved dead.
+    pub(super) fn of_warning(lockout: Hash, warning: Warning) -> Tag {
+        Hash::of("warning on a proving", &(lockout, warning as u8)).into()
+    }
+
+    /// A member that has no room to list its objections objects to all of a platform's lockouts, or to all.
+    pub(super) fn of_all(platform: Option<MemberId>) -> Tag {
+        Tag(platform.map_or(u64::MAX, |it| it.0.into()).to_be_bytes())
+    }
 }
 
 /// A heartbeat.
@@ -64,7 +76,7 @@ pub struct Body {
     /// Orders the heartbeats that cite one head.
     pub serial: u64,
     /// In order: one for each lockout that rests on the author or that it objects to, and one for each plant
-    /// that bears out a person's isolation report.
+    /// that bears out a person's isolation report or casts doubt on a proving.
     pub isolation_reports: Vec<ListedReport>,
     /// The author lists a session that has ended, and can't save a new list.
     pub is_list_outdated: bool,

@@ -42,7 +42,7 @@ use tidewatch_ledger::Ledger;
 use tidewatch_mesh::{Allowance, Pace};
 use tidewatch_observed::sessions::{Heard, List};
 
-pub use self::bridges::{ANY_TURBINE, Listened, Report, ReportTooLarge};
+pub use self::bridges::{ANY_TURBINE, Listened, Report, ReportTooLarge, Warning};
 pub(crate) use self::contacts::Contacts;
 pub use self::contacts::DARK_AFTER;
 pub use self::coverages::Changes;

@@ -182,10 +182,11 @@ impl Bridge {
         let ledger = node.ledger();
         let lockout = ledger.lockout_on(&self.name).map(|live| Locked {
             id: live.id,
-            retraction: live.retraction,
+            retraction: ledger.bar_to_answer(live),
+            inherits_bar: ledger.bar_to_answer(live) != live.retraction,
             report: live.isolation.as_ref().map(|it| it.isolated),
             is_being_isolated: node.being_isolated().any(|it| it.id == live.id),
-            is_proved: live.proved_dead.is_some(),
+            proved_at: live.proved_dead.as_ref().map(|it| it.since),
             has_lapsed: live.proved_dead.is_some()
                 && matches!(node.isolation(clock)(live), Isolation::Lapsed { .. }),
             is_reported: live.reported_by.is_some(),
@@ -194,6 +195,7 @@ impl Bridge {
             position: ledger.position(),
             is_current: node.state(clock) == State::Live,
             proven: node.proven().map(|at| now - clock.uptime.saturating_sub(at)),
+            lacks_mark: ledger.plants().is_some() && ledger.has_a_plant(&self.name) != Some(true),
             bar: Bar::of(ledger.bars().any(|(it, _)| is_same_name(it, &self.name)), lockout),
             lockout,
         })
@@ -309,6 +311,7 @@ impl Bridge {
         };
         let age = |at| Duration::from_secs(now.saturating_sub(at).as_secs_f32().ceil() as u64);
         let listened = |turbine: &str, it: Hearing| Listened {
+            warning: None,
             turbine: turbine.into(),
             connection: it.connection,
             isolated: it.isolated,

@@ -165,6 +165,7 @@ function row(lockout) {
       !current && badge("warning", "Last known"),
       isBoarded ? boarding(lockout) : current && badge("normal", "Locked out"),
       current && state?.plant_heard === false && Object.assign(badge("warning", "NO PLANT IS HEARD"), { title: state.detail }),
+      current && state?.warning && Object.assign(badge("warning", "MAY BE RUNNING"), { title: state.detail }),
       ...risks.map(({ kind, mark }) => badge(kind, mark))),
     element("span.crew", dispatch ? element("span", `Crew ${dispatch.crew} dispatched`) : noCrew),
     element("span.locks", locks.length > 0 && `Locks on: ${locks.map(({ person }) => person).join(", ")}`),

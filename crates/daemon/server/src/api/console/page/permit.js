@@ -102,7 +102,7 @@ const lockoutAsked = () => view.ledger.lockouts.find(({ id }) => id === asked.id
 function grounds() {
   const lockout = lockoutAsked();
   const state = view.ledger.isolation_states?.[lockout?.turbine];
-  return JSON.stringify([lockout, state?.rests_on, state?.plant_heard]);
+  return JSON.stringify([lockout, state?.rests_on, state?.plant_heard, state?.warning]);
 }
 
 function isOvertaken({ turbine, crew, people, position, proved_dead: provedDead }) {

@@ -98,9 +98,9 @@ export const provenBy = ({ by, countersigned_by: controller, until }) =>
   `Isolated and proved dead, on the word of ${by}, countersigned by ${controller}. Void after ${clock(until, 0)}.`;
 
 /** Always with the date, since a permit may be read on any later day. */
-export const permitTerms = ({ turbine, crew, people, plant_heard: isPlantHeard, proved_dead: provedDead, time, position }) => [
+export const permitTerms = ({ turbine, crew, people, plant_heard: isPlantHeard, proved_dead: provedDead, warning, time, position }) => [
   `${turbine} was locked out, and safe for crew ${crew} to board.`,
   people.length > 0 ? `Locks on: ${people.join(", ")}.` : "Nobody of this crew had a lock on.",
-  provedDead ? provenBy(provedDead) : `Isolated, on its platform's word.${isPlantHeard === false ? " That is a person's word, and NO PLANT IS HEARD." : ""}`,
+  provedDead ? [provenBy(provedDead), warning].join(" ").trim() : `Isolated, on its platform's word.${isPlantHeard === false ? " That is a person's word, and NO PLANT IS HEARD." : ""}`,
   `Granted ${clock(time, 0)}, at position ${position}.`,
 ];
