@@ -25,6 +25,7 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [operator-6: a key in doubt could account for people and end a roll call](in-0.4.0/operator-6-a-key-in-doubt-declared.md)
 - [operator-7: a refounding dropped the roll call of a newcomer](in-0.4.0/operator-7-a-refounding-dropped-a-roll-call.md)
 - [operator-8, record-4, C18: a muster that was not whole did not say so](in-0.4.0/operator-8-a-muster-that-was-not-whole.md)
+- [operator8-3: moving the signing page deleted a roll call and a taking back](in-0.4.0/operator8-3-a-signing-page-that-moved.md)
 - [leads7-7, B3: a drill in a cut answered a later emergency](in-0.4.0/leads7-7-a-drill-in-a-cut.md)
 - [guards-1: a second signature of one draft split the count](in-0.4.0/guards-1-a-second-signature.md)
 - [guards-3: telemetry or one person left no room for a roll call](in-0.4.0/guards-3-no-room-for-a-roll-call.md)

@@ -104,7 +104,7 @@ def no_filter_that_is_out_of_sight_hides_people_in_a_roll_call(site):
     site.run("transfer ada bo --to p002 @sam", "roll-call start @cat")
     phone.tab("muster")
     phone.says("#muster-total", "6 of 6 unaccounted for")
-    phone.tap("#muster-places li:first-child button")
+    phone.tap("#muster-places li:first-child button strong")
     phone.says("#muster-everyone", "Only p002. Show everyone")
     phone.check("expected only those at p002", lambda: "sue" not in phone.text("#muster-people"), "#muster-people")
     phone.tap("#muster-all")
@@ -115,7 +115,7 @@ def no_filter_that_is_out_of_sight_hides_people_in_a_roll_call(site):
     phone.says("#muster-total", "4 of 6 unaccounted for")
     phone.says("#muster-people", "sue")
 
-    phone.tap("#muster-places li:last-child button")
+    phone.tap("#muster-places li:last-child button strong")
     phone.says("#muster-everyone", "Only ashore")
     phone.tap("#muster-people [value=ada]")
     phone.fill("#muster-find", "cy")

@@ -80,6 +80,20 @@ def revoking_the_key_that_ended_a_drill_neither_brings_it_back_nor_accounts_for_
 
 
 @case
+def roll_call_of_another_node_stays_ended_when_its_ender_changes_role(site):
+    found(site)
+    hold_a_drill(site, "v001")
+    sheets(site, "demoted", {"people.csv": "name,full_name,role,crew\nsam,Sam,technician,C3\n"})
+    do(site, "roll-call end @sam")
+    until("the closing", lambda: site.get("/v1/observed?prefix=v001/$alarms/closed/")["values"])
+    do(site, "register change --register demoted @cat @cy")
+    restart(site, "p002")
+    site.await_live("p002")
+    until("p002 to be current", lambda: muster(site, "p002")["current"])
+    return expect(*[(node, muster(site, node)["roll_calls"], []) for node in site.nodes])
+
+
+@case
 def drill_of_a_dark_vessel_comes_back_with_no_count_and_blocks_no_start_when_its_ender_changes_role(site):
     found(site)
     hold_a_drill(site, "v001")

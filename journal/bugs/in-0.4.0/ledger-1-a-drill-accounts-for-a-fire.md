@@ -1,6 +1,6 @@
 # ledger-1, K29, C6: revoking a key made an old drill account for everyone
 
-**How it showed.** A drill was ended, a roll call began for a fire, and the key that had ended the drill was revoked. The muster said "All 7 are accounted for". A change of role brought the drill back too, and a new phone made every sighting of its owner vanish. An independent tester of the ledger and the muster found it.
+**How it showed.** A drill was ended, a roll call began for a fire, and the key that had ended the drill was revoked. The muster said "All 7 are accounted for". A change of role brought the drill back too (operator8-2), and a new phone made every sighting of its owner vanish. An independent tester of the ledger and the muster found it.
 
 **Cause.** Old signatures were judged by today's register, and the drill that came back was joined to the fire by its date.
 

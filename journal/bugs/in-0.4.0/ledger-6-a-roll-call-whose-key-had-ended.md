@@ -1,6 +1,6 @@
 # ledger-6: a roll call from a cut vanished if its starter had been removed
 
-**How it showed.** Bo started a roll call at a dark vessel, after the shore had removed him. When the cut ended, no roll call was under way. An independent tester of the ledger and the muster found it.
+**How it showed.** Bo started a roll call at a dark vessel, after the shore had removed him. When the cut ended, no roll call was under way. Setting the time back had the same effect on the roll call of a revoked key (operator8-10). An independent tester of the ledger and the muster found it.
 
 **Cause.** An ended key counted only for what was dated before its end.
 

@@ -17,7 +17,8 @@ use crate::passkey::host_of;
 use crate::refounding::restoring::Restored;
 use crate::work::ended_keys::EndedKeys;
 use crate::{
-    Doubt, Ledger, Person, PersonalKey, PersonalSignature, Refusal, Register, Role, words,
+    Doubt, Ledger, Person, PersonalKey, PersonalSignature, Refusal, Register, Role, is_same_name,
+    words,
 };
 
 /// With the longest names and a passkey's signature, a sighting still fits one value of observed state.
@@ -193,7 +194,7 @@ pub struct SignedDeclaration {
 pub enum KeyState {
     /// It is the person's key, and their role allows what they signed.
     Sound,
-    /// It has been revoked or replaced or is in doubt, or the role no longer allows that. A thief may have signed.
+    /// It has been revoked or replaced or is in doubt, or its signing page or its role has changed. A thief may have signed.
     Ended,
     /// The signature is of no key that this fleet knows the person to have had.
     Unknown,
@@ -260,8 +261,9 @@ impl Declarers {
         let SignedDeclaration { declaration, person, signature } = &signed;
         let id = declaration.id(self.fleet);
         let enrolled = self.register.person(person).ok().filter(|it| it.name == *person);
+        let page = self.register.signing_origin();
         let holds = |it: &&Person| {
-            it.key.as_ref().is_some_and(|key| self.holds(signature, key, id, declaration))
+            it.key.as_ref().is_some_and(|key| self.holds(signature, (key, page), id, declaration))
         };
         let signer = enrolled
             .filter(holds)
@@ -284,9 +286,16 @@ impl Declarers {
     pub fn read(&self, signed: SignedDeclaration) -> Declared {
         let SignedDeclaration { declaration, person, signature } = &signed;
         let has_ended = || {
+            let ended = self.ended_keys.by_owner().filter(|it| is_same_name(it.0, person));
+            // The signing page may have moved, or the name may have been spelt anew.
+            let present = self.register.person(person).ok().and_then(|it| it.key.as_ref());
+            let page = match signature {
+                PersonalSignature::Passkey(assertion) => assertion.origin(),
+                PersonalSignature::File(_) => None,
+            };
             let id = declaration.id(self.fleet);
-            let ended = self.ended_keys.of(person, declaration.at, Edition::Rules8);
-            ended.into_iter().any(|(key, _)| self.holds(signature, key, id, declaration))
+            let mut keys = ended.map(|(_, (key, _))| key).chain(present);
+            keys.any(|key| self.holds(signature, (key, page.as_deref()), id, declaration))
         };
         let key = match self.check(signed.clone()) {
             Ok(sound) => return sound,
@@ -302,11 +311,11 @@ impl Declarers {
         Declared { key, ..Declared::of(signed.declaration, signed.person, id, seal) }
     }
 
-    /// A passkey counts only on the signing page, since a captured node's console could show other words.
+    /// A passkey counts only on a `page` that it was made for alone, since a captured node's console could show other words.
     fn holds(
         &self,
         signature: &PersonalSignature,
-        key: &PersonalKey,
+        (key, page): (&PersonalKey, Option<&str>),
         id: Hash,
         of: &Declaration,
     ) -> bool {
@@ -315,7 +324,6 @@ impl Declarers {
                 .crypto
                 .verify(&Statement { key, purpose: Purpose::Consent, digest: id, signature }),
             (PersonalSignature::Passkey(assertion), PersonalKey::Passkey(key)) => {
-                let page = self.register.signing_origin();
                 let page = page.filter(|it| assertion.was_made_at(it, Edition::Rules8));
                 page.and_then(host_of).is_some_and(|host| {
                     assertion.holds(key, host, words::challenge(id, &of.words()), Edition::Rules8)

@@ -7,7 +7,7 @@
 //! that with sightings and roll calls. Acknowledgements give way, and to lose one makes an alarm page again at worst.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -119,10 +119,6 @@ impl<'a> Shelf<'a> {
         if !self.own().any(may_go) {
             return Vec::new();
         }
-        // A taking back that an answer names may stand there for earlier takings back, of other people.
-        let answers = self.all.iter().filter(|it| self.roll_calls.is_answered_by(it));
-        let named = answers.filter_map(|it| it.seen()).flat_map(|it| &it.takings_back);
-        let named = HashSet::<_>::from_iter(named);
         let mut needed = HashSet::new();
         for sightings in by_person(self.all).values() {
             let own = || sightings.iter().copied().filter(|it| it.node == self.own);
@@ -138,8 +134,7 @@ impl<'a> Shelf<'a> {
                     let is_repeated = last_taking_back.is_some_and(|last| last.proves_after(it));
                     let is_answered = successor.is_some_and(|it| it.is_sound() && !it.takes_back());
                     let is_quiet = self.roll_calls.open.is_empty() && self.is_whole;
-                    !(is_repeated && (is_crowded || may_go(it) && !named.contains(&it.name))
-                        || is_answered && is_quiet && it.is_old(self.now))
+                    !(is_repeated && may_go(it) || is_answered && is_quiet && it.is_old(self.now))
                 } else if self.roll_calls.is_answered_by(it) {
                     !(is_crowded && last_answer.is_some_and(|last| self.outdoes(last, it)))
                 } else {
@@ -148,7 +143,18 @@ impl<'a> Shelf<'a> {
                 needed.extend(is_needed.then_some(it.id));
             }
         }
-        self.own().filter(|it| !needed.contains(&it.id)).collect()
+        // An answer or a draft may name a taking back for the earlier ones of its stream, which are of other people.
+        let mut first_kept = HashMap::new();
+        for it in self.own().filter(|it| !is_crowded && it.takes_back() && needed.contains(&it.id))
+        {
+            let first = first_kept.entry(it.proven_stream()).or_insert(it.turn);
+            *first = it.turn.min(*first);
+        }
+        let stands_for_others = |it: &Saved| {
+            it.takes_back()
+                && first_kept.get(&it.proven_stream()).is_some_and(|&first| first < it.turn)
+        };
+        self.own().filter(|it| !needed.contains(&it.id) && !stands_for_others(it)).collect()
     }
 
     fn outdoes(&self, later: &Saved, answer: &Saved) -> bool {

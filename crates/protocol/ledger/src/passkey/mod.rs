@@ -118,8 +118,12 @@ impl Assertion {
         if edition < Edition::Rules8 {
             return self.begins_with_origin(origin);
         }
-        let client = self.signed_bytes(Hash::ZERO).and_then(|(_, it)| ClientData::parse(&it));
-        client.is_some_and(|it| it.origin == origin)
+        self.origin().is_some_and(|it| it == origin)
+    }
+
+    /// The page on which it says that it was made.
+    pub(crate) fn origin(&self) -> Option<String> {
+        Some(ClientData::parse(&self.signed_bytes(Hash::ZERO)?.1)?.origin)
     }
 
     /// Whether `key`, which was made for `domain`, signed the challenge on a page at or under that domain.

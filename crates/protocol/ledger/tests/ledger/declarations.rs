@@ -93,3 +93,21 @@ fn an_ended_key_signs_nothing_new_and_what_it_signed_is_read_as_ended_whatever_i
         }
     }
 }
+
+#[test]
+fn what_a_passkey_declared_is_read_as_ended_once_the_signing_page_moves_and_a_consoles_never_is() {
+    let fleet = &mut with_phones();
+    let start = Says::RollCall { reason: None, replaces: vec![] };
+    let by_ada = signed(fleet, "ada", start, Timestamp(1000));
+    let signing_origin = Some("https://moved.example".into());
+    fleet
+        .enact(Act::Register(Amendment { signing_origin, ..Amendment::default() }.into()))
+        .unwrap();
+    let declarers = fleet.ledger.declarers().unwrap();
+    assert_eq!(declarers.read(by_ada.clone()).key, KeyState::Ended);
+
+    let (id, lines) =
+        (by_ada.declaration.id(fleet.ledger.first_fleet()), by_ada.declaration.words());
+    let signature = Phone::of("ada").sign_at_a_console(words::challenge(id, &lines));
+    assert_eq!(declarers.read(SignedDeclaration { signature, ..by_ada }).key, KeyState::Unknown);
+}

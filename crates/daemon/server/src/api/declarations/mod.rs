@@ -41,8 +41,6 @@ const CLOSED: &str = "closed/";
 const DRAFT_LIFE: Duration = Duration::from_secs(600);
 /// With one new declaration. Any more are deleted with the next.
 const DELETED_MAX: usize = 1024;
-/// An end is answered after so long, even if its roll call is yet to be closed.
-const CLOSING_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Declarations {
@@ -312,11 +310,13 @@ pub async fn declare(
     let signed = SignedDeclaration { declaration, person, signature };
     let text = serde_json::to_string(&signed).map_err(Problem::invalid)?;
     let declared = declarers.check(signed.clone()).map_err(|it| explain(it, register))?;
-    let (id, is_an_end) = (declared.id, matches!(declared.says, Says::EndOfRollCall { .. }));
+    let (id, says) = (declared.id, declared.says.clone());
     let signed_by = api.save_declaration(declared, text).await?;
     api.close_incident(signed).await?;
-    if is_an_end && !only_here {
-        let _ = tokio::time::timeout(CLOSING_WAIT, api.close_what_is_over(&own)).await;
+    if let Says::EndOfRollCall { ends, .. } = says
+        && !only_here
+    {
+        api.await_closing(&own, &ends).await;
     }
     Ok(Json(SavedDeclaration { id, signed_by, only_here }))
 }

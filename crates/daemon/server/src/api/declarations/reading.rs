@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use tidewatch_fleet::{Hash, Timestamp};
+use tidewatch_fleet::Timestamp;
 use tidewatch_ledger::{Declarers, KeyState, Ledger, Says, SignedDeclaration, Topic};
 use tidewatch_muster::{Note, RollCalls, Saved, Short};
 use tidewatch_observed::{Content, Value, View};
@@ -17,8 +17,8 @@ const FAILURES_MAX: usize = 256;
 pub struct Checked {
     pub declarers: Option<Arc<Declarers>>,
     former_fleets: Vec<Short>,
-    /// By key, with the hash of the text that was checked. A node can delete a declaration, and a liar can change one.
-    by_key: HashMap<String, (Hash, Option<Arc<Saved>>)>,
+    /// By key, with the text that was checked. A node can delete a declaration, and a liar can change one.
+    by_key: HashMap<String, (String, Option<Arc<Saved>>)>,
 }
 
 /// The declarations on one topic.
@@ -60,9 +60,8 @@ impl Checked {
             for key in view.keys(&folder, "", usize::MAX) {
                 // A key that has been deleted may still be listed.
                 let Some(text) = text_of(view, key) else { continue };
-                let hash = Hash::of_bytes(text.as_bytes());
-                let known = before.remove_entry(key).filter(|(_, it)| it.0 == hash);
-                let (key, (_, mut saved)) = match known {
+                let known = before.remove_entry(key).filter(|(_, it)| it.0 == text);
+                let (key, (text, mut saved)) = match known {
                     Some(known) => known,
                     None if failures == FAILURES_MAX => {
                         found.unread.push(member.name.clone());
@@ -72,7 +71,7 @@ impl Checked {
                         let (saved, has_failed) = self.check(view, (key, &text), topic);
                         failures += usize::from(has_failed);
                         has_news |= saved.is_some();
-                        (key.into(), (hash, saved.map(Arc::new)))
+                        (key.into(), (text, saved.map(Arc::new)))
                     }
                 };
                 if let Some(saved) = saved.as_mut().filter(|_| topic == Topic::RollCalls)
@@ -81,7 +80,7 @@ impl Checked {
                     Arc::make_mut(saved).is_closed ^= true;
                 }
                 found.held.extend(saved.clone());
-                self.by_key.insert(key, (hash, saved));
+                self.by_key.insert(key, (text, saved));
             }
             with_news.extend(has_news.then(|| member.name.clone()));
         }

@@ -1,6 +1,7 @@
 //! The muster's requests. `tidewatch_muster` has the rules, and this gathers what they are given.
 
 mod closing;
+mod facts;
 mod notes;
 mod rows;
 mod trails;
@@ -16,16 +17,17 @@ use tidewatch_api_types::{
     DeclarationDraft, EndOfRollCall, EvidenceKind, Muster, MusterFilter, Mustered, Place,
     PlaceKind, RollCall, RollCalls, StartOfRollCall, Transfer,
 };
-use tidewatch_fleet::{Hash, MemberSet, RULES_WITHOUT_0_3_0, Roster};
+use tidewatch_fleet::{Hash, MemberSet, Roster};
 use tidewatch_ledger::{
     self as ledger, REASON_BYTES_MAX, ROLL_CALLS_NAMED_MAX, Refusal, Register, SIGHTED_MAX, Says,
     Topic, is_same_name,
 };
-use tidewatch_muster::{Known, Mark, OpenRollCall, Work};
+use tidewatch_muster::{Mark, OpenRollCall, Work};
 use tidewatch_node::Node;
 use tidewatch_observed::Need;
 
 pub(super) use self::closing::close_roll_calls;
+use self::facts::Facts;
 pub(super) use self::notes::Notes;
 use self::rows::Vessels;
 pub(super) use self::trails::Reader;
@@ -229,33 +231,20 @@ impl Api {
             return Err(no_roll_call());
         }
 
-        // Held from here, so that the trails reach exactly as far as the ledger that is read next.
-        let mut trails = self.trails.trails.clone().lock_owned().await;
-        let look = self.read(Tense::Past, staleness, |node, status, now| {
-            let (ledger, is_live) = (node.ledger(), status.state == tidewatch_node::State::Live);
-            let grants = (Work::of(ledger), rows::pending_lock_offs(node, now));
-            let standing = (is_live, Mark::of(ledger), node.fleet_time(now));
-            Ok((register_of(node)?, ledger.roster().clone(), grants, standing))
-        });
-        let (register, roster, (work, lock_offs), (is_live, mark, time)) = look.await?;
-        let place = filter.place.as_ref().map(|it| place_named("place", it, &register, &roster));
+        let unread = [&started, &sightings].map(|it| it.unread.clone()).concat();
+        let (facts, trails) = self.facts(roll_calls, sightings).await?;
+        let Facts { register, roster, mark, .. } = &facts;
+        let place = filter.place.as_ref().map(|it| place_named("place", it, register, roster));
         let place = place.transpose()?;
         filter.find = filter.find.map(|it| it.trim().to_lowercase());
 
-        let gone = self.gone_since(&roll_calls.open, (&roster, mark)).await?;
-        let unheard = names(&roster, &lacking.union(&gone)).into_iter();
-        let unheard = BTreeSet::from_iter(unheard.chain(started.unread).chain(sightings.unread));
-        let (has_old_nodes, now) = (roster.rules <= RULES_WITHOUT_0_3_0, sightings.now);
-        let facts =
-            Facts { register, work, sightings: sightings.all, roll_calls, has_old_nodes, now };
-        trails.reach(mark);
-        let marks = facts.with(&trails).marks();
-        let has_hashes = self.look_up_hashes(&mut trails, marks).await?;
-        let need = trails::Need { answered: facts.with(&trails).first_answered(), now };
-        let has_order = self.read_order(&mut trails, need).await?;
+        let gone = self.gone_since(&facts.roll_calls.open, (roster, *mark)).await?;
+        let unheard =
+            BTreeSet::from_iter(names(roster, &lacking.union(&gone)).into_iter().chain(unread));
         aside(move || {
-            let vessels = Vessels::of(&roster);
-            let mut people = rows::everyone(&facts.with(&trails), &vessels, &lock_offs);
+            let vessels = Vessels::of(&facts.roster);
+            let mut people =
+                rows::everyone(&facts.with(&trails), &vessels, &facts.pending_lock_offs);
             drop(trails);
             let (total, places) = (people.len(), rows::headcounts(&people));
             let listed = |it: &OpenRollCall| RollCall {
@@ -270,8 +259,8 @@ impl Api {
             let more = people.len().saturating_sub(filter.limit.unwrap_or(usize::MAX));
             people.truncate(people.len() - more);
             then(Muster {
-                current: is_live && has_caught_up && has_hashes && has_order,
-                time: time.into(),
+                current: facts.is_current && has_caught_up,
+                time: facts.time.into(),
                 unheard: unheard.into_iter().collect(),
                 roll_calls,
                 total,
@@ -282,24 +271,6 @@ impl Api {
             })
         })
         .await
-    }
-}
-
-/// All of [`Known`] but the trails.
-struct Facts {
-    register: Arc<Register>,
-    work: Work,
-    sightings: Vec<Arc<tidewatch_muster::Saved>>,
-    roll_calls: tidewatch_muster::RollCalls,
-    has_old_nodes: bool,
-    now: tidewatch_fleet::Timestamp,
-}
-
-impl Facts {
-    fn with<'a>(&'a self, trails: &'a tidewatch_muster::Trails) -> Known<'a> {
-        let Facts { register, work, sightings, roll_calls, .. } = self;
-        let (has_old_nodes, now) = (self.has_old_nodes, self.now);
-        Known { register, work, trails, sightings, roll_calls, has_old_nodes, now }
     }
 }
 
