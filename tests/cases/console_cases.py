@@ -698,7 +698,7 @@ def a_handover_at_a_node_whose_clock_is_ahead(site):
 
 
 def an_alarm_sounds_and_is_in_the_title_until_a_passkey_acknowledges_it(site):
-    phone = site.open()
+    phone = site.open(passkeys=["sue"])
     site.make_safe()
     phone.devtools("Page.addScriptToEvaluateOnNewDocument", source=HEARING)
     phone.reload()
@@ -720,7 +720,7 @@ def an_alarm_sounds_and_is_in_the_title_until_a_passkey_acknowledges_it(site):
     phone.says("#state", "Live")
     phone.tap("#silence")
     phone.check("expected silence, with the title unchanged", lambda: not is_sounding() and "ALARM" in title())
-    site.run("lock-on T1 @cy")
+    site.run("lock-on T1 @ada")
     phone.check("expected a further person to sound it again", is_sounding)
     phone.tap("#silence")
     phone.check("expected silence again", lambda: not is_sounding())
@@ -728,7 +728,7 @@ def an_alarm_sounds_and_is_in_the_title_until_a_passkey_acknowledges_it(site):
     phone.check("expected a new alarm to sound again", lambda: is_sounding() and title().startswith("(2) ALARM"))
 
     phone.tab("alarms")
-    phone.says("#raised", "T1 is NOT ISOLATED. People: cy. Crew: C3.")
+    phone.says("#raised", "T1 is NOT ISOLATED. People: ada. Crew: C3.")
     phone.devtools("Emulation.setDeviceMetricsOverride", width=320, **screen)
     phone.offers("Acknowledge the alarm on T2")
     for turbine in "T1", "T2":

@@ -176,12 +176,12 @@ def a_barred_turbine_with_no_lockout_is_listed_and_drawn(site):
 
 
 def not_isolated_that_has_ended_keeps_a_banner_until_someone_acknowledges_it(site):
-    phone = site.open()
+    phone = site.open(passkeys=["sue"])
     site.make_safe()
-    site.run("lock-on T1 @cy", "isolated T1 --no-longer", "lock-off T1 @cy", "clear C3 @sam")
+    site.run("lock-on T1 @ada", "isolated T1 --no-longer", "lock-off T1 @ada", "clear C3 @sam")
     phone.reload()
     phone.says("#alarms", "Nobody has acknowledged an alarm that has ended")
-    phone.says("#alarms", "T1 is NOT ISOLATED. People: cy.")
+    phone.says("#alarms", "T1 is NOT ISOLATED. People: ada.")
     (alarm,) = [it["id"] for it in site.get("alarms")["raised"] if it["needs_acknowledgement"]]
     site.run(f"acknowledge {alarm} @cat")
     phone.check("expected the banner to go", lambda: "Nobody has acknowledged" not in phone.text("#alarms"))
