@@ -263,7 +263,8 @@ def not_isolated_in_a_cut_pages_at_its_node_and_can_be_acknowledged_there(site):
     events = [it["event"] for it in receiver.posts() if it["alarm"] and it["event"] != "repeated"]
     holds = alarm["summary"] == SUMMARY and in_the_cut == ["raised", "acknowledged"] and "ended" not in events
     holds &= ashore[0]["needs_acknowledgement"]
-    return holds, f"{alarm['summary']} The vessel's webhook got {events}, of which {in_the_cut} in the cut. The control room has {ashore}"
+    said = f"the vessel's webhook got {events} for {alarm['summary']!r}, of which {in_the_cut} in the cut"
+    return holds, f"{said}. The control room has {ashore}"
 
 
 def missed_return_story(site, begin, end):

@@ -172,7 +172,7 @@ impl Occurrence {
             Some(_) => self.known.era == look.era,
             None => look.sight < Sight::Live && !standing.has_ended,
         };
-        if is_earlier && was_seen && !has_new_report {
+        if is_earlier && was_seen && course.pending.is_empty() {
             return false;
         }
         let has_grown = has_new_report
