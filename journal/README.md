@@ -170,6 +170,8 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [A value's standing, and a history's coverage](design/standing-and-coverage.md)
 - [What goes for room comes back](design/what-goes-for-room-comes-back.md). *Partly superseded* by [a keeper refuses, and never deletes for room](design/a-keeper-refuses.md).
 - [Ask the author](design/ask-the-author.md)
+- [One function for every read](design/one-function-for-every-read.md)
+- [Passing on an orphaned alarm](design/passing-on-an-orphaned-alarm.md)
 - [A value whose author is behind](design/a-value-whose-author-is-behind.md)
 - [History guesses no coverage](design/history-guesses-no-coverage.md)
 - [A keeper refuses, and never deletes for room](design/a-keeper-refuses.md)

@@ -39,6 +39,18 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [outside7-9: a bridge never reached a host whose first address was dead](in-0.4.0/outside7-9-a-dead-first-address.md)
 - [guards-2: a signed NOT isolated left many turbines of a large group unbarred](in-0.4.0/guards-2-a-signed-not-isolated-for-a-large-group.md)
 - [K8: a former platform objected for only 16 turbines](in-0.4.0/k8-more-objections-than-a-heartbeat-holds.md)
+- [state-1, state-6: pages lacked a member's updates with no warning](in-0.4.0/state-1-a-shared-key-vanished-at-a-returning-vessel.md)
+- [state-2, state-9: a value that a crowd's write had replaced came back as sure](in-0.4.0/state-2-a-replaced-value-came-back-as-sure.md)
+- [state-3, record-2, record-4, K24: history, exports and the muster took silence for proof](in-0.4.0/state-3-history-lacked-updates-and-listed-no-gap.md)
+- [state-4: a start on a slow clock dated a write into an exported span](in-0.4.0/state-4-a-slow-clock-dated-a-write-into-an-exported-span.md)
+- [state-5, state-10, state-11: old values stayed good at a node that had been told better](in-0.4.0/state-5-old-values-stayed-good-at-a-node-that-knew-better.md)
+- [state-7: a trend counted a backfill's readings twice](in-0.4.0/state-7-a-trend-counted-a-backfill-twice.md)
+- [state-8: an export gave a reading the unit of a key that had been deleted](in-0.4.0/state-8-an-export-gave-a-deleted-unit.md)
+- [state-12: history was never fetched from four hops away](in-0.4.0/state-12-history-stopped-at-three-hops.md)
+- [record-1, K11: an alarm that only a node with interests held was shown as sure, and then lost](in-0.4.0/record-1-an-alarm-that-only-one-vessel-held.md)
+- [K13: a thief of a removed member's key hid the saved values (mended in part)](in-0.4.0/K13-a-thief-hid-a-removed-members-values.md)
+- [K21: a doubled add was sure until its author had met both disks (mended in part)](in-0.4.0/K21-a-doubled-add-was-shown-as-sure.md)
+- [K31: a fast clock's old reading passed for fresh where its author could not be asked](in-0.4.0/K31-a-fast-clocks-reading-passed-for-fresh.md)
 
 ## Found in 0.3.0
 

@@ -112,7 +112,8 @@ pub struct Reading {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub source_time: Option<Time>,
     /// A bridge brought it with no source time. It may have waited in a gateway or a second broker for any time
-    /// before `time`, and `stale` counts only from then.
+    /// before `time`, and `stale` counts only from then. Or it came only after its author had gone out of reach, so the
+    /// clock that dated it may have been fast.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub age_unknown: bool,
     #[serde(skip_serializing_if = "Option::is_none")]

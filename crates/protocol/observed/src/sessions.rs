@@ -27,6 +27,8 @@ pub struct Heard {
     /// Each has signed that it wrote a list then.
     pub lists_written: BTreeMap<MemberId, Timestamp>,
     pub fast_clocks: FastClocks,
+    /// Their last updates came only after they had gone out of reach, so nothing shows that their clocks were right.
+    pub unchecked_clocks: MemberSet,
 }
 
 /// The list that follows the `last`.
@@ -88,6 +90,7 @@ impl Replica {
         let known = heard.members.difference(&self.incomplete());
         let is_proved = |it| has_caught_up && self.holds_current_list(now, it);
         let members = known.iter().filter(|&it| it == self.me() || is_proved(it)).collect();
-        Heard { members, fast_clocks: self.fast_clocks(now), ..heard }
+        let (fast_clocks, unchecked_clocks) = (self.fast_clocks(now), self.unchecked_clocks());
+        Heard { members, fast_clocks, unchecked_clocks, ..heard }
     }
 }

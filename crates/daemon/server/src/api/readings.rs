@@ -11,7 +11,10 @@ pub(super) fn reading_of(view: &View, sources: &Sources, key: &str) -> Option<Re
     let reading = view.get(key)?;
     let (standing, stale_at) = (sources.standing(&reading), reading.stale_at());
     let is_shared = reading.sessions.iter().any(|it| it.0 != reading.author);
-    let age_unknown = !reading.sessions.is_empty() && reading.source.time.is_none();
+    let age_unknown = !reading.sessions.is_empty() && reading.source.time.is_none()
+        || stale_at.is_some()
+            && standing.is_stale == Some(false)
+            && sources.has_an_unchecked_clock(reading.author);
     let unheard = standing.unheard.iter().filter(|_| is_shared);
     let observed::Reading { key, content, source, author, time, conflicts, in_doubt, .. } = reading;
     let (kind, value) = typed(content);

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use tidewatch_api_types::record::name;
-use tidewatch_fleet::{Hash, MemberId};
+use tidewatch_fleet::{Hash, MemberId, MemberSet};
 use tidewatch_host::clock;
 use tidewatch_observed::sessions::{Heard, listed, listers, listing};
 use tidewatch_observed::standing::{FastClocks, Standing};
@@ -35,7 +35,7 @@ const WRITER: &str = "node";
 
 /// The sessions that are current, of the members that may have written keys that begin in some way.
 #[derive(Clone, Default, PartialEq)]
-pub(super) struct Sources(BTreeMap<MemberId, BTreeSet<u32>>, FastClocks);
+pub(super) struct Sources(BTreeMap<MemberId, BTreeSet<u32>>, FastClocks, MemberSet);
 
 impl Sources {
     pub fn of(view: &View, heard: &Heard, keys: &str) -> Sources {
@@ -43,7 +43,13 @@ impl Sources {
         let named = heard.members.iter().map(|it| (it, name(&view.roster, it)));
         let writers = named.filter(|(_, name)| owner.is_none_or(|owner| owner == name));
         let lists = writers.map(|(member, _)| (member, heard.sessions(view, member)));
-        Sources(lists.filter(|(_, list)| !list.is_empty()).collect(), heard.fast_clocks.clone())
+        let lists = lists.filter(|(_, list)| !list.is_empty()).collect();
+        Sources(lists, heard.fast_clocks.clone(), heard.unchecked_clocks.clone())
+    }
+
+    /// Whether a fast clock may have dated this author's readings, unseen.
+    pub fn has_an_unchecked_clock(&self, author: MemberId) -> bool {
+        self.2.contains(author)
     }
 
     pub fn standing(&self, reading: &Reading) -> Standing {

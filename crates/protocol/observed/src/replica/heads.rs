@@ -156,6 +156,8 @@ pub struct Heads {
     pub resumed: BTreeMap<MemberId, Duration>,
     /// The authors of which reads want a later proof.
     wanted: MemberSet,
+    /// The authors that were out of reach when their last snapshots came, and have given no head since.
+    second_hand: MemberSet,
     /// The authors that clients have read lately.
     read: MemberSet,
     /// The authors whose heads are ahead of what is held.
@@ -341,9 +343,23 @@ impl Replica {
             || it.has_sessions && !it.list_is_proved_within(now, age_max)
     }
 
+    pub(crate) fn unchecked_clocks(&self) -> MemberSet {
+        self.heads
+            .second_hand
+            .iter()
+            .filter(|&it| it != self.me && self.reach.of(it).is_none())
+            .collect()
+    }
+
     /// A snapshot has just been admitted.
     pub(super) fn prove_by_date(&mut self, snapshot: &Snapshot) {
         let (author, time) = (snapshot.author, snapshot.contribution.time);
+        let second_hand = &mut self.heads.second_hand;
+        _ = if self.reach.of(author).is_none() {
+            second_hand.insert(author)
+        } else {
+            second_hand.remove(author)
+        };
         let present_key = self.roster.active(author).map(|it| KeyId::of(&it.key));
         if let Some((now, _)) = self.heads.clock
             && present_key == Some(snapshot.key())
@@ -403,6 +419,7 @@ impl Replica {
         let it = self.heads.of(author);
         (it.owed, it.owed_since) = (head, it.owed_since.or(Some(asked_at)));
         self.heads.owed.insert(author);
+        self.heads.second_hand.remove(author);
     }
 
     pub(super) fn review_heads(&mut self, now: Duration, routes: &Routes) {

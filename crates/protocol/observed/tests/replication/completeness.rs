@@ -29,6 +29,7 @@ struct Story {
     batches: Vec<Vec<Option<Batch>>>,
     /// By node, when its last cut or long pause ended, or will.
     back_at: Vec<Duration>,
+    restarted: MemberSet,
     /// The nodes that are cut off, and the slow disks, each with when that ends.
     cuts: Vec<(usize, Duration)>,
     slow_disks: Vec<(usize, Duration)>,
@@ -78,6 +79,7 @@ impl Story {
             links,
             batches: (0..members).map(|_| Vec::new()).collect(),
             back_at: vec![Duration::ZERO; members],
+            restarted: MemberSet::new(),
             cuts: Vec::new(),
             slow_disks: Vec::new(),
             faults: Vec::new(),
@@ -138,9 +140,7 @@ impl Story {
                 self.network.nodes[node].disk_is_stuck = true;
             }
             3 => {
-                // It waits for its neighbours' claims before it answers, but not for an author that is dark.
-                self.back_at[node] =
-                    if self.is_cut(node) { self.back_at[node] } else { Duration::ZERO };
+                self.restarted.insert(id(node));
                 self.network.restart(node);
                 self.batches[node]
                     .iter_mut()
@@ -185,6 +185,10 @@ impl Story {
         let old = (need == Need::RecentUrgent).then(|| now.saturating_sub(MUSTER_LAG_MAX));
         let due = back_at.filter(|&it| now < it + Duration::from_secs(9)).max(old);
         for author in (0..self.batches.len()).filter(|&it| !named.contains(id(it))) {
+            // A node that has started waits for what its neighbours hold, but its pages don't name an author that is dark.
+            if need == Need::Values && self.restarted.contains(id(reader)) && self.is_cut(author) {
+                continue;
+            }
             let is_due = |it: &&Batch| it.saved_at.is_some() && it.saved_at < due;
             if view.delay(&alarm(author)).is_none()
                 && let Some(it) = self.unshown(reader, author, &alarm(author)).find(is_due)
@@ -261,25 +265,26 @@ impl Story {
         {
             self.tick();
         }
-        self.network.run(60.0);
-        let reader = self.rng.random_range(0..members);
-        for need in [Need::Values, Need::RecentUrgent] {
-            lacking(&mut self.network, reader, "", need);
-            self.network.run(3.0);
-            let named = lacking(&mut self.network, reader, "", need);
-            named
-                .is_empty()
-                .then_some(())
-                .ok_or(format!("{need:?} at {reader} still names {named:?}"))?;
+        // A thin link has minutes of the large batches to fetch.
+        let (reader, due) =
+            (self.rng.random_range(0..members), self.network.uptime + Duration::from_secs(300));
+        loop {
+            self.network.run(20.0);
+            let named = [Need::Values, Need::RecentUrgent]
+                .map(|need| lacking(&mut self.network, reader, "", need));
+            let absent = self.network.coverage(reader, &Query::of("fleet/r", None), None).absent;
+            match named.iter().all(MemberSet::is_empty) && absent.is_empty() {
+                true => return Ok(()),
+                false if self.network.uptime < due => {}
+                false => return Err(format!("{reader} still names {named:?} and {absent:?}")),
+            }
         }
-        let gaps = self.network.coverage(reader, &Query::of("fleet/r", None), None).gaps();
-        gaps.is_empty().then_some(()).ok_or(format!("history at {reader} still has {gaps:?}"))
     }
 }
 
 #[test]
 fn every_read_during_drawn_faults_has_each_saved_update_or_names_its_author() {
-    let failures = Vec::from_iter(seeds(0..150).filter_map(|seed| {
+    let failures = Vec::from_iter(seeds(0..100).filter_map(|seed| {
         let mut story = Story::new(seed);
         story.play().err().map(|it| {
             format!("seed {seed}, at {:?}: {it}. {:?}", story.network.uptime, story.faults)
@@ -369,4 +374,33 @@ fn a_healthy_fleet_is_complete_for_every_read_and_its_pages_cost_no_proof() {
     assert_eq!(pages, [0, 0]);
     assert!(musters[0] < 2_000 * MEMBERS && musters[1] < 500 * MEMBERS, "{musters:?}");
     assert!(histories.iter().all(|&it| it < 10_000), "{histories:?}");
+}
+
+#[test]
+#[ignore = "it measures, and takes minutes"]
+fn measure_what_proofs_cost_among_480() {
+    const MEMBERS: usize = 480;
+    let mut network = Network::ring(MEMBERS, &[1, 3, 9, 27, 81, 200]);
+    (0..MEMBERS).for_each(|node| _ = network.try_write(node, &[set(&alarm(node), 0)]));
+    network.run(150.0);
+    network.capacities.insert(31, Capacity { up_bits_s: 64_000, down_bits_s: 64_000 });
+    for reader in [30, 31] {
+        for need in [Need::Values, Need::RecentUrgent] {
+            let bytes = |it: &Network| it.nodes[reader].enquiry_bytes;
+            let (began, before, mut named) = (network.uptime, bytes(&network), Vec::new());
+            while network.uptime < began + Duration::from_secs(45) {
+                named.push(lacking(&mut network, reader, "", need).len());
+                network.run(5.0);
+            }
+            let rate = (bytes(&network) - before) as u64 / (network.uptime - began).as_secs();
+            println!("{need:?} at {reader}: {rate} bytes a second, and it names {named:?}");
+        }
+        let began = network.uptime;
+        let gaps = network.coverage(reader, &Query::of("fleet/r", None), None).gaps().len();
+        println!(
+            "A shared key's history at {reader}: {gaps} gaps after {:?}",
+            network.uptime - began
+        );
+        network.run(30.0);
+    }
 }

@@ -382,6 +382,24 @@ fn a_reading_from_a_dead_authors_fast_clock_is_stale_after_the_reader_restarts_t
 }
 
 #[test]
+fn a_clock_is_unchecked_only_at_a_reader_that_gets_its_readings_after_their_author_has_gone_dark() {
+    let mut network = chain(3);
+    network.run(10.0);
+    network.link(vec![(0, 1)]);
+    write_with_an_age_limit(&mut network);
+    network.run(10.0);
+    network.link(vec![(1, 2)]);
+    network.run(30.0);
+    assert_eq!(network.read(2, "p001/r"), register(1));
+    let is_unchecked =
+        |it: &mut Network, node| read(it, node, "p001/r").unchecked_clocks.contains(id(0));
+    assert_eq!([1, 2].map(|it| is_unchecked(&mut network, it)), [false, true]);
+    network.link(vec![(0, 1), (1, 2)]);
+    network.run(5.0);
+    assert!(!is_unchecked(&mut network, 2));
+}
+
+#[test]
 fn a_clock_that_leaps_ahead_and_back_between_writes_turns_no_reading_stale() {
     let mut network = chain(2);
     write_with_an_age_limit(&mut network);

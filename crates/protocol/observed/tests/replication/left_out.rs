@@ -83,3 +83,21 @@ fn what_a_lost_member_saved_before_it_stands_again_and_reaches_the_fleet() {
         assert_eq!(shown, [counter(100), elements(&["GAS"])].map(sure));
     }
 }
+
+#[test]
+#[should_panic(expected = "the saved add is in no node's state")] // Open: K15
+fn known_bug_what_a_lost_member_saved_under_a_key_that_a_refounding_leaves_out_is_dropped() {
+    let mut network = Network::ring(3, &[]);
+    network.link(vec![(0, 1)]);
+    let refounded = network.roster.clone();
+    give_a_new_key(&mut network);
+    (0..2).for_each(|node| network.restart(node));
+    network.write(0, &[add("p001/n", 1)]);
+    network.run(10.0);
+    assert_eq!(network.read(1, "p001/n"), counter(1));
+    (network.roster, network.is_refounded, network.vouches_at_once) = (refounded, true, true);
+    network.link(vec![(1, 2)]);
+    (1..3).for_each(|node| network.restart(node));
+    network.run(60.0);
+    assert_eq!(network.read(2, "p001/n"), counter(1), "the saved add is in no node's state");
+}

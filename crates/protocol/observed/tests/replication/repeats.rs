@@ -1276,6 +1276,17 @@ fn a_repeat_with_no_ticket_is_in_doubt_at_a_reader_that_has_both_disks_before_th
 }
 
 #[test]
+#[should_panic(expected = "the repeat has counted twice")] // Open: K21
+fn known_bug_a_repeat_with_no_ticket_that_is_older_than_all_receipts_counts_twice() {
+    let (mut network, _) = with_a_lost_receipt();
+    network.restart_on(0, Disk::default());
+    network.run(30.0);
+    send(&mut network, "64", &adds());
+    network.run(30.0);
+    assert_eq!(network.read(1, "p001/n"), counter(5), "the repeat has counted twice");
+}
+
+#[test]
 fn lost_receipts_put_no_counter_in_doubt_for_a_ticket_a_new_counter_or_an_intact_disk() {
     let (mut network, _) = with_a_lost_receipt();
     network.restart(0);

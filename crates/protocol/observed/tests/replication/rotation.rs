@@ -806,6 +806,31 @@ fn a_value_that_a_thief_of_a_removed_members_key_has_replaced_is_still_shown_bes
 }
 
 #[test]
+#[should_panic(expected = "the saved add has reached nobody")] // Open: K12
+fn known_bug_a_linked_member_that_is_starved_during_its_removal_loses_its_last_writes() {
+    let mut network = Network::ring(3, &[1]);
+    network.write(0, &[add("p001/n", 1)]);
+    network.run(5.0);
+    network.write(0, &[add("p001/n", 1)]);
+    network.nodes[0].starved_until = network.uptime + std::time::Duration::from_secs(10);
+    network.run(5.0);
+    remove_the_member(&mut network);
+    network.run(60.0);
+    assert_eq!(network.read(2, "p001/n"), counter(2), "the saved add has reached nobody");
+}
+
+#[test]
+#[should_panic(expected = "the saved value is gone")] // Open: K13
+fn known_bug_a_thief_of_a_key_that_was_removed_under_two_minutes_ago_hides_a_saved_value() {
+    let (mut network, forged) = saved_and_forged();
+    remove_the_member(&mut network);
+    network.cut_off(|it| it == 0);
+    network.run(30.0);
+    bring_in(&mut network, vec![forged]);
+    assert_eq!(network.shown(2, "p001/r"), either(&[2, 1]), "the saved value is gone");
+}
+
+#[test]
 fn a_removed_members_own_keys_are_in_doubt_until_it_is_readmitted_with_its_last_writes() {
     let mut network = Network::ring(3, &[1]);
     let keys = ["p001/n", "p001/s", "p001/cleared", "fleet/n"];
