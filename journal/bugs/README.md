@@ -51,6 +51,10 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [K13: a thief of a removed member's key hid the saved values (mended in part)](in-0.4.0/K13-a-thief-hid-a-removed-members-values.md)
 - [K21: a doubled add was sure until its author had met both disks (mended in part)](in-0.4.0/K21-a-doubled-add-was-shown-as-sure.md)
 - [K31: a fast clock's old reading passed for fresh where its author could not be asked](in-0.4.0/K31-a-fast-clocks-reading-passed-for-fresh.md)
+- [clients8-2: a node's own certificate could be trusted only if it was self-signed](in-0.4.0/clients8-2-a-nodes-own-certificate-from-an-authority.md)
+- [clients8-3: with the machine's authorities, a slow clock stopped every NOT isolated](in-0.4.0/clients8-3-the-machines-authorities-on-a-slow-clock.md)
+- [clients8-4: a command that could not print sent no NOT isolated and no stop](in-0.4.0/clients8-4-a-command-whose-log-is-full.md)
+- [clients8-13: nothing warned of the end of an intermediate certificate](in-0.4.0/clients8-13-an-intermediate-certificate-ends.md)
 
 ## Found in 0.3.0
 

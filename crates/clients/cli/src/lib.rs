@@ -1,5 +1,13 @@
 //! The commands that talk to a running node, and those that look after its folder.
 
+/// Stands in for the standard macro throughout this crate. That one panics if standard error is a full disk or a
+/// closed pipe, and a note that nobody can read must not stop a command.
+macro_rules! eprintln {
+    ($($words:tt)*) => {
+        $crate::print::note(format_args!($($words)*))
+    };
+}
+
 pub mod alarms;
 pub mod backup;
 mod board;

@@ -2,6 +2,7 @@
 //! text passes through [`plain`] and can't move the cursor or redraw a line.
 
 use std::io::Write;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use serde::Serialize;
@@ -17,11 +18,25 @@ const BROKEN_PIPE: i32 = 141;
 /// A wider cell pushes the rest of its own row aside, and no other row is padded to it.
 const COLUMN_WIDTH_MAX: usize = 160;
 
+static NEEDS_A_READER: AtomicBool = AtomicBool::new(true);
+
 /// `println!` would panic under `| head`.
 pub fn line(text: impl std::fmt::Display) {
-    if writeln!(std::io::stdout(), "{}", inert::lines(&text.to_string())).is_err() {
+    let written = writeln!(std::io::stdout(), "{}", inert::lines(&text.to_string()));
+    if written.is_err() && NEEDS_A_READER.load(Ordering::SeqCst) {
         std::process::exit(BROKEN_PIPE);
     }
+}
+
+/// For a command that protects people. It sends all its parts though nothing can be printed, and its exit code
+/// tells the outcome.
+pub fn go_on_unread() {
+    NEEDS_A_READER.store(false, Ordering::SeqCst);
+}
+
+/// A line on standard error, if that can be written.
+pub fn note(text: impl std::fmt::Display) {
+    _ = writeln!(std::io::stderr(), "{text}");
 }
 
 /// While this is held, no other thread prints.

@@ -48,6 +48,7 @@ pub struct Area {
 pub fn command(command: &Command) -> Result<ExitCode> {
     match command {
         Command::StopWork { area, terms } => {
+            print::go_on_unread();
             let stop = |terms: &Terms, group: Option<&String>| {
                 terms.propose(|_, _| Ok(json!({"kind": "stop_work", "group": group}).into()))
             };

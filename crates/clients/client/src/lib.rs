@@ -16,12 +16,9 @@ use tidewatch_host::manifest::Manifest;
 use tidewatch_host::trust;
 use tidewatch_node::PROOF_WAIT;
 use ureq::http::Response;
-use ureq::tls::{RootCerts, TlsConfig};
-use ureq::unversioned::resolver::DefaultResolver;
-use ureq::unversioned::transport::{Connector, TcpConnector};
 use ureq::{Agent, Body, RequestBuilder};
 
-use self::tls::TlsConnector;
+pub use self::tls::agent;
 
 /// A node that says nothing for this long is taken to be gone. It says something on a stream at
 /// each heartbeat, and only a read that needs proof has it wait longer than one.
@@ -132,27 +129,15 @@ impl Client {
     }
 
     fn trusting(trusted: Option<ClientConfig>, url: &str, token: &str) -> Client {
-        let tls = TlsConfig::builder()
-            .root_certs(RootCerts::PlatformVerifier)
-            .unversioned_rustls_crypto_provider(tidewatch_host::cryptography::provider());
         let config = Agent::config_builder()
-            .tls_config(tls.build())
             .http_status_as_error(false)
             .proxy(None)
             .timeout_connect(Some(SILENCE_MAX))
             .timeout_per_read(Some(SILENCE_MAX))
             .timeout_per_write(Some(SILENCE_MAX))
             .build();
-        let agent = match trusted {
-            None => config.new_agent(),
-            Some(trusted) => {
-                let connector =
-                    ().chain(TcpConnector::default()).chain(TlsConnector(trusted.into()));
-                Agent::with_parts(config, connector, DefaultResolver::default())
-            }
-        };
         Client {
-            agent,
+            agent: agent(config, trusted),
             url: url.trim_end_matches('/').into(),
             authorization: format!("Bearer {token}"),
         }

@@ -1,20 +1,41 @@
 //! HTTPS under a configuration of our own, which `ureq` has no setting for.
 
 use std::io::{Read, Write};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
-use ureq::Error;
+use tidewatch_host::trust;
+use ureq::config::Config;
+use ureq::unversioned::resolver::DefaultResolver;
 use ureq::unversioned::transport::{
-    Buffers, ConnectionDetails, Connector, Either, LazyBuffers, NextTimeout, Transport,
-    TransportAdapter,
+    Buffers, ConnectProxyConnector, ConnectionDetails, Connector, Either, LazyBuffers, NextTimeout,
+    TcpConnector, Transport, TransportAdapter,
 };
+use ureq::{Agent, Error};
+
+/// An agent that judges certificates as [`trust`] does. Unless `trusted` is given, it reads this machine's
+/// authorities when it first needs them.
+pub fn agent(config: Config, trusted: Option<ClientConfig>) -> Agent {
+    let tls = TlsConnector(trusted.map(Arc::new).map(OnceLock::from).unwrap_or_default());
+    let plain = ().chain(ConnectProxyConnector::default()).chain(TcpConnector::default());
+    Agent::with_parts(config, plain.chain(tls), DefaultResolver::default())
+}
 
 #[derive(Debug)]
-pub struct TlsConnector(pub Arc<ClientConfig>);
+struct TlsConnector(OnceLock<Arc<ClientConfig>>);
 
-pub struct TlsTransport {
+impl TlsConnector {
+    fn trusted(&self) -> Result<Arc<ClientConfig>, Error> {
+        if let Some(trusted) = self.0.get() {
+            return Ok(trusted.clone());
+        }
+        let trusted = trust::trusting_this_machine().map_err(std::io::Error::other)?;
+        Ok(self.0.get_or_init(|| trusted.into()).clone())
+    }
+}
+
+struct TlsTransport {
     buffers: LazyBuffers,
     stream: StreamOwned<ClientConnection, TransportAdapter>,
 }
@@ -33,7 +54,7 @@ impl<Plain: Transport> Connector<Plain> for TlsConnector {
         };
         let host = details.uri.host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
         let name = ServerName::try_from(host).or(Err(Error::Tls("that is no host's name")))?;
-        let mut connection = ClientConnection::new(self.0.clone(), name)?;
+        let mut connection = ClientConnection::new(self.trusted()?, name)?;
         let mut socket = TransportAdapter::new(plain.boxed(), details.current_time.clone());
         socket.set_timeout(details.timeout);
         connection.complete_io(&mut socket)?;

@@ -1,7 +1,6 @@
-//! Trusting a node's API or a broker by the certificates in one file: authorities, or its own.
+//! Trusting a node's API, a broker or a webhook: by the certificates in one file, or by this machine's authorities.
 //!
-//! Plain `openssl req -x509` makes a certificate that calls itself an authority, and rustls lets no server
-//! use such a one. It is taken here if it is the very one that was given.
+//! A server whose very certificate was given needs no chain, whoever issued that certificate. Only its name is checked.
 //!
 //! A platform may start with its clock in 1970, and must still hear its plant's `false`. So a certificate that was
 //! given is taken on any date, and no certificate is refused for being too new. An authority's certificate for the
@@ -39,6 +38,21 @@ pub fn trusting(path: &Path) -> Result<ClientConfig> {
         "{} has no certificate in PEM, which Windows calls Base-64",
         path.display()
     );
+    configure(roots, given)
+}
+
+/// Trusts the authorities that this machine does, which `SSL_CERT_FILE` and `SSL_CERT_DIR` can replace.
+pub fn trusting_this_machine() -> Result<ClientConfig> {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    ensure!(
+        !roots.is_empty(),
+        "this machine trusts no certificate authority. Install the package ca-certificates"
+    );
+    configure(roots, Vec::new())
+}
+
+fn configure(roots: RootCertStore, given: Vec<CertificateDer<'static>>) -> Result<ClientConfig> {
     let usual = WebPkiServerVerifier::builder_with_provider(roots.into(), cryptography::provider());
     Ok(ClientConfig::builder_with_provider(cryptography::provider())
         .with_safe_default_protocol_versions()?
@@ -98,16 +112,13 @@ impl ServerCertVerifier for Verifier {
             };
             verdict = verify(date);
         }
-        verdict.or_else(|error| {
-            match cause(&error) {
-                // Its dates are checked before that.
-                Some(webpki::Error::CaUsedAsEndEntity) if self.given.contains(own) => {
-                    verify_server_name(&own.try_into()?, name)?;
-                    Ok(ServerCertVerified::assertion())
-                }
-                Some(webpki::Error::UnsupportedCertVersion) => Err(Error::General(REMEDY.into())),
-                _ => Err(error),
+        verdict.or_else(|error| match cause(&error) {
+            Some(webpki::Error::UnsupportedCertVersion) => Err(Error::General(REMEDY.into())),
+            _ if self.given.contains(own) => {
+                verify_server_name(&own.try_into()?, name)?;
+                Ok(ServerCertVerified::assertion())
             }
+            _ => Err(error),
         })
     }
 

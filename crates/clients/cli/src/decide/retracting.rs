@@ -32,6 +32,7 @@ impl Terms {
     /// is the node's own. Any number of turbines is taken, and no trouble with one holds up
     /// another.
     pub fn retract(&self, turbines: &[String], mut person: Option<&str>) -> Result<ExitCode> {
+        print::go_on_unread();
         let client = &self.waiter.common.connection.client()?;
         let is_sound = |key: &String| {
             (1..=IDEMPOTENCY_KEY_BYTES_MAX).contains(&key.len())

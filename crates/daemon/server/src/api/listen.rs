@@ -262,11 +262,15 @@ pub fn security(folder: &Folder, config: &Config) -> Result<Option<TlsAcceptor>>
     config.tls.as_ref().map(|tls| load(folder, tls)).transpose()
 }
 
-/// When the API's own certificate holds, as its file now stands.
+/// When the API's certificate holds together with the intermediates behind it, as its file now stands.
 pub fn certificate_dates(folder: &Folder, config: &Config) -> Option<RangeInclusive<Timestamp>> {
     let pem = files::read(&folder.path().join(&config.tls.as_ref()?.certificate)).ok()?;
-    let der = CertificateDer::from_pem_slice(pem.as_bytes()).ok()?;
-    let certificate = EndEntityCert::try_from(&der).ok()?;
+    let each = CertificateDer::pem_slice_iter(pem.as_bytes()).filter_map(|it| dates_of(&it.ok()?));
+    each.reduce(|all, it| *all.start().max(it.start())..=*all.end().min(it.end()))
+}
+
+fn dates_of(der: &CertificateDer) -> Option<RangeInclusive<Timestamp>> {
+    let certificate = EndEntityCert::try_from(der).ok()?;
     // The library checks the dates first, and gives them only in its refusals.
     let limit_near = |seconds| {
         let time = UnixTime::since_unix_epoch(Duration::from_secs(seconds));
