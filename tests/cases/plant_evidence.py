@@ -159,6 +159,7 @@ def false_in_an_outage(site, is_lost, crashes=False, queue_max=0, ahead=0):
     site.crew_sent("T042", "C3")
     prove_dead(site)
     do(site, "board T042 @ada")
+    until("no alarm", lambda: site.isolation("T042", "p003") == ("isolated", True, True, []))
     site.end("bridge", signal.SIGTERM)
     if ahead:
         lines(site, "isolated/T043", [FALSE] * ahead)
@@ -166,7 +167,7 @@ def false_in_an_outage(site, is_lost, crashes=False, queue_max=0, ahead=0):
     site.end("broker", signal.SIGKILL if crashes else signal.SIGTERM)
     site.start_broker(queue_max)
     site.start_bridge(*WORDS, "--turbine", "T042")
-    wanted = "false_may_be_lost" if is_lost else "not_isolated"
+    wanted = "isolation_unknown" if is_lost else "not_isolated"
     is_raised = within(90, lambda: wanted in site.isolation("T042", "p003")[3])
     return bool(is_raised), f"p003 has {site.isolation('T042', 'p003')}, and should have the alarm {wanted}"
 

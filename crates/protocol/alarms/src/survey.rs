@@ -9,9 +9,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_api_types::record::name;
-use tidewatch_api_types::{Alarm, AlarmKind, Contact, IsolationState, Time};
+use tidewatch_api_types::{Alarm, AlarmKind, Contact, IsolationState, ProvingWarning, Time};
 use tidewatch_fleet::{MemberId, Now};
 use tidewatch_ledger::{Astray, Hold, Ledger, Lockout, Mark, Stray, Unheeded, Worksite};
+use tidewatch_node::presence::Warning;
 use tidewatch_node::{Isolation, Node};
 
 use crate::dangers;
@@ -181,9 +182,15 @@ fn raised(
     };
     let unisolated = |part: &Lockout| {
         let known = isolation(part);
-        let kind = kind_of(part, &known, people.len() > node.locks_awaiting_report(now, lockout))?;
+        let may_have_run = matches!(known, Isolation::ProvedDead(_))
+            && node.proving_warning(now)(part) == Some(Warning::FalseMayBeLost);
+        let kind = kind_of(part, &known, people.len() > node.locks_awaiting_report(now, lockout));
+        let kind = kind.or(may_have_run.then_some(AlarmKind::IsolationUnknown))?;
         let is_barred = known == Isolation::NotIsolated;
-        let IsolationState { since, detail, .. } = describe(ledger, part, known);
+        let IsolationState { since, mut detail, .. } = describe(ledger, part, known);
+        if may_have_run {
+            detail = ProvingWarning::FalseMayBeLost.text().into();
+        }
         let subject = match part.id == lockout.id {
             true => "it".into(),
             false => format!("{} of its group", part.turbine),
