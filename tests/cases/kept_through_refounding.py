@@ -9,6 +9,7 @@ Run it in a network namespace of its own. It needs `iptables`, `strace` and libf
 import copy
 import json
 import os
+import shutil
 import subprocess
 import sys
 import time
@@ -391,6 +392,26 @@ def motion_from_a_sheet_with_two_rows_for_a_turbine(fleet, is_one_unchanged):
         fleet.approve("motion", "rows.json", fleet.stewards)
         code, said = shown(fleet, "motion", "propose", "rows.json", *p1.flags())
         holds(code != 0, f"the sheet gives T1 two platforms, and one of its rows was left out unsaid: {said}")
+
+
+@with_control
+def backup_from_before_a_refounding_starts_or_doctor_names_the_cause(fleet, is_from_before):
+    """operator-11. The control's backup is from after the refounding."""
+    p1, _, _, p4, p5, p6 = nodes = fleet.found(6)
+    back_up = lambda: fleet.run("backup", "--dir", p4.dir, "backup")
+    by(fleet)(p1, "lockout", "T9"), p1.await_certificate()
+    if is_from_before:
+        back_up()
+    p5.end(), p6.end(), fleet.draft_refounding(p1, [p5, p6]), rosters.adopt_and_start(fleet, nodes[:4])
+    if not is_from_before:
+        back_up()
+    shutil.copy(p1.dir / "genesis.json", fleet.dir), fleet.motion(p1, "weight", "p1", 2)()
+    until("the new roster", (p1.dir / "successions.json").exists)
+    p4.stop(), shutil.rmtree(p4.dir), shutil.copytree(fleet.dir / "backup", p4.dir)
+    shutil.copy(p1.dir / "successions.json", p4.dir), p4.start()
+    is_live = poll(lambda: p4.is_live() or not p4.is_running(), 120) and p4.is_live()
+    doctor = fleet.attempt("doctor", "--dir", p4.dir).stdout
+    holds(is_live or "refound" in doctor, f"p4 does not start, and `doctor` says: {doctor.splitlines()[0]}")
 
 
 if __name__ == "__main__":

@@ -334,6 +334,22 @@ def the_record_says_what_each_decision_is_about(site):
     )
 
 
+def lost_phone_story(site, is_token_revoked):
+    """week7-6. The guide's step for a lost phone is done. The control also revokes the phone's token."""
+    site.found(4, register=True)
+    token = site.token("ada", "person")
+    site.must("register", "revoke", "ada", *keys("cat"), node="p001")
+    if is_token_revoked:
+        site.must("token", "revoke", "ada", "--dir", "fleet/p001")
+    phone = "--url", f"http://{site.nodes['p001']['api']}", "--token", token
+    is_shut_out = within(15, lambda: site.command("muster", *phone)[0] != 0)
+    return bool(is_shut_out), f"the phone {'is shut out' if is_shut_out else 'still reads the muster'}"
+
+
+CASES["lost_phone_is_shut_out_once_its_owners_key_is_revoked"] = lambda site: lost_phone_story(site, False)
+CASES["lost_phone_is_shut_out_once_its_owners_key_is_revoked_control"] = lambda site: lost_phone_story(site, True)
+
+
 if __name__ == "__main__":
     edges.CASES = CASES
     sys.exit(edges.main(*sys.argv[1:]) if sys.argv[1:] else __doc__)

@@ -169,7 +169,9 @@ def false_in_an_outage(site, is_lost, crashes=False, queue_max=0, ahead=0):
     site.start_bridge(*WORDS, "--turbine", "T042")
     wanted = "isolation_unknown" if is_lost else "not_isolated"
     is_raised = within(90, lambda: wanted in site.isolation("T042", "p003")[3])
-    return bool(is_raised), f"p003 has {site.isolation('T042', 'p003')}, and should have the alarm {wanted}"
+    warning = site.get("/v1/lockouts/T042", "p003")["isolation_state"].get("warning")
+    holds = bool(is_raised) and warning == ("false_may_be_lost" if is_lost else None)
+    return holds, f"p003 has {site.isolation('T042', 'p003')} and {warning}, and should have the alarm {wanted}"
 
 
 @pair
@@ -268,6 +270,34 @@ def not_isolated_by_an_id_that_its_node_has_missed_bars_the_turbine_after_the_cu
     heal()
     is_barred = within(90, lambda: lockout(site)["reported_by"])
     return bool(is_barred) and code != 0, f"the command gave {code}, and T042 is {site.isolation('T042')}"
+
+
+@pair
+def string_of_opcua_turbines_is_safe_again_once_each_has_turned_false_and_true(site, trigger):
+    """connectors-8. T040 has said `false`. The parts are then turned one by one, or all at once in the control."""
+    found(site)
+    parts = "T040", "T041", "T042"
+    opcua_rig.start_server(site)
+    opcua_rig.have(site, "add_turbines(False, T040=False, T041=False, T042=False)")
+    work = "isolated = 'nsu=urn:example:wind;s={0}.Isolated'\nturbine = 'nsu=urn:example:wind;s={0}.Name'\n"
+    opcua_rig.follow(site, "".join(opcua_rig.source(site, work.format(it), it) for it in parts))
+    until("the first NOT isolated reports", lambda: all(retractions(site, it) for it in parts))
+    do(site, "lockout --group S1 @sam", "dispatch T041 C3 @sam")
+
+    def turn(*turbines):
+        for value in False, True:
+            for it in turbines:
+                opcua_rig.have(site, f"put('{it}.Isolated', {value}, 'Boolean')")
+            time.sleep(6)
+            until("every verdict", lambda: not site.get("/v1/status")["pending"])
+
+    turn(*parts)
+    until("the string to be safe", lambda: site.is_safe("T041", "p003"))
+    turn("T040")
+    for step in [("T041",), ("T042",), ("T040",)] if trigger else [parts]:
+        turn(*step)
+    is_safe = within(20 if trigger else 90, lambda: site.is_safe("T041", "p003"))
+    return bool(is_safe), f"every boolean is true, and T041 is {site.isolation('T041', 'p003')}"
 
 
 @pair
