@@ -37,4 +37,5 @@ The stories use the crate's real drafting, deleting and counting, over an outlin
 
 - Takings back were at first deleted only while no roll call was open. A simulated year of daily drills left 103 sightings of one person, since one node signed only during roll calls. A taking back that a later one repeats now goes at any time.
 - That deletion spared the takings back that answers named, and not those that a draft named. About one fresh story in 3,500 then needed a second sighting at its healthy end. A taking back now stays for as long as an earlier one of its stream does.
+- A taking back that was a month old, and that a sound sighting had replaced, was deleted while its node knew of no roll call. One fresh story in 20,000 then accounted for a person wrongly. Each node now keeps its last taking back of each person for good.
 - Sightings that do not name each other were at first ranked by date alone. A taking back from an empty disk is dated 1970, so the row said `v001` of a person who was unaccounted for. A taking back now comes first.

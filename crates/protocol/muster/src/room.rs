@@ -1,7 +1,7 @@
 //! Which of its own declarations a node deletes, and how its signers share its room.
 //!
-//! Dates decide only when something that no muster needs is thrown away. A taking back goes only once something later
-//! stands in its place, so no deletion accounts for anybody.
+//! Dates decide only when something that no muster needs is thrown away. A taking back goes only once a later taking
+//! back stands in its place, so no deletion accounts for anybody.
 //!
 //! Telemetry can't take the 4 MiB that observed state sets aside for declarations. One signer can fill only part of
 //! that with sightings and roll calls. Acknowledgements give way, and to lose one makes an alarm page again at worst.
@@ -61,7 +61,7 @@ impl<'a> Shelf<'a> {
     ) -> Result<Vec<&'a Saved>, NoRoom> {
         let (needless, share) = match new.says.topic() {
             Topic::Acknowledgements => return Ok(self.shed(acknowledgements_bytes)),
-            Topic::Sightings => (self.needless_sightings(), SIGHTINGS_BYTES_MAX),
+            Topic::Sightings => (self.needless_sightings(new), SIGHTINGS_BYTES_MAX),
             Topic::RollCalls => (self.needless_roll_calls(), ROLL_CALLS_BYTES_MAX),
         };
         let bytes = |it: &Saved| if it.person == new.person { it.bytes } else { 0 };
@@ -113,7 +113,7 @@ impl<'a> Shelf<'a> {
         self.own().filter(|it| is_spent(it) && is_due(it) && may_go(it)).collect()
     }
 
-    fn needless_sightings(&self) -> Vec<&'a Saved> {
+    fn needless_sightings(&self, new: &Saved) -> Vec<&'a Saved> {
         let is_crowded = self.own().map(|it| it.bytes).sum::<usize>() > CROWDED_BYTES;
         let may_go = |it: &Saved| is_crowded || self.now > it.at.after(GRACE);
         if !self.own().any(may_go) {
@@ -131,10 +131,7 @@ impl<'a> Shelf<'a> {
                 let is_needed = if it.node != self.own {
                     false
                 } else if it.takes_back() {
-                    let is_repeated = last_taking_back.is_some_and(|last| last.proves_after(it));
-                    let is_answered = successor.is_some_and(|it| it.is_sound() && !it.takes_back());
-                    let is_quiet = self.roll_calls.open.is_empty() && self.is_whole;
-                    !(is_repeated && may_go(it) || is_answered && is_quiet && it.is_old(self.now))
+                    !(may_go(it) && last_taking_back.is_some_and(|last| last.proves_after(it)))
                 } else if self.roll_calls.is_answered_by(it) {
                     !(is_crowded && last_answer.is_some_and(|last| self.outdoes(last, it)))
                 } else {
@@ -145,13 +142,17 @@ impl<'a> Shelf<'a> {
         }
         // An answer or a draft may name a taking back for the earlier ones of its stream, which are of other people.
         let mut first_kept = HashMap::new();
-        for it in self.own().filter(|it| !is_crowded && it.takes_back() && needed.contains(&it.id))
-        {
+        for it in self.own().filter(|it| it.takes_back() && needed.contains(&it.id)) {
             let first = first_kept.entry(it.proven_stream()).or_insert(it.turn);
             *first = it.turn.min(*first);
         }
+        let answers =
+            self.all.iter().map(Arc::as_ref).filter(|it| self.roll_calls.is_answered_by(it));
+        let named = answers.chain([new]).filter_map(Saved::seen).flat_map(|it| &it.takings_back);
+        let named = HashSet::<_>::from_iter(named);
         let stands_for_others = |it: &Saved| {
             it.takes_back()
+                && (!is_crowded || named.contains(&it.name))
                 && first_kept.get(&it.proven_stream()).is_some_and(|&first| first < it.turn)
         };
         self.own().filter(|it| !needed.contains(&it.id) && !stands_for_others(it)).collect()

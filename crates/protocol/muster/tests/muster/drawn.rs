@@ -12,6 +12,7 @@ use crate::by_dates;
 use crate::world::{Decided, Entry, MINUTE, NODES, PEOPLE, Shown, Signed, World};
 
 const STEPS: usize = 120;
+const ONCE_FAILED: [u64; 3] = [1_007_597, 1_013_591, 1_017_572];
 const KEYS: usize = 4;
 const DAY: i64 = 24 * 60 * MINUTE;
 
@@ -21,9 +22,10 @@ fn count(world: &World, node: usize) -> Vec<Option<bool>> {
     world.muster(node).iter().map(|it| it.accounted).collect()
 }
 
-fn seeds() -> std::ops::Range<u64> {
+fn seeds() -> impl Iterator<Item = u64> {
     let number = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
-    number("FIRST_SEED", 0)..number("FIRST_SEED", 0) + number("STORIES", 1000)
+    let first = number("FIRST_SEED", 0);
+    (first..first + number("STORIES", 1000)).chain(ONCE_FAILED)
 }
 
 /// Whether a supervisor has ended it or a roll call that took its place, as far as `reader` could tell.
@@ -93,7 +95,7 @@ struct Story {
 
 impl Story {
     fn new(seed: u64, clocks: u64, deletes: bool) -> Story {
-        let mut world = World { deletes, ..World::new() };
+        let mut world = World { deletes, is_crowded: seed.is_multiple_of(3), ..World::new() };
         world.nodes[3].is_old = seed.is_multiple_of(4);
         let [chance, clocks] = [seed, !clocks].map(ChaCha8Rng::seed_from_u64);
         Story { world, chance, clocks, unsigned: Vec::new() }
@@ -211,7 +213,7 @@ fn nobody_is_accounted_for_unseen_and_after_the_faults_one_sighting_accounts_for
             let start = world.draft_start(0, 0, false);
             world.save(start).unwrap();
         }
-        let sighting = world.draft_sighting(0, 0, &[0, 1, 2, 3], "p1");
+        let sighting = world.draft_sighting(0, KEYS, &[0, 1, 2, 3], "p1");
         world.save(sighting).unwrap();
         world.heal();
         for Shown { accounted, place, .. } in (0..NODES).flat_map(|it| world.muster(it)) {

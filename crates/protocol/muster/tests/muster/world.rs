@@ -84,6 +84,8 @@ pub struct World {
     pub signed: Vec<Signed>,
     pub nodes: [Node; NODES],
     pub deletes: bool,
+    /// Sightings are so large that a few crowd a node.
+    pub is_crowded: bool,
 }
 
 /// What a node shows of one person.
@@ -182,7 +184,8 @@ impl World {
             let mut declared = declared.clone();
             declared.key =
                 if self.is_sound(*key, node) { KeyState::Sound } else { KeyState::Ended };
-            let mut saved = Saved::new(declared, note.clone(), 800);
+            let bytes = if self.is_crowded && topic == Topic::Sightings { 300_000 } else { 800 };
+            let mut saved = Saved::new(declared, note.clone(), bytes);
             saved.is_closed = closed.contains(index);
             Arc::new(saved)
         };
