@@ -211,8 +211,7 @@ fn run(setup: &Setup, keep: bool, parent: &ParentPipe) -> Result<ExitCode> {
         fs::remove_dir_all(&dir)?;
     }
     let record = record?;
-    record.write(&out.join("record.json"))?;
-    report(&record, &out)
+    conclude(&record, &out)
 }
 
 fn lie(folder: &Folder, character: Character, on_cue: bool) -> Result<ExitCode> {
@@ -260,17 +259,28 @@ impl Spread {
         if let Part::Host(_) = part {
             return Ok(ExitCode::SUCCESS);
         }
-        record.write(&out.join("record.json"))?;
-        report(&record, &out)
+        conclude(&record, &out)
     }
 }
 
-fn report_again(path: &Path) -> Result<ExitCode> {
-    report(&Record::read(path)?, path.parent().unwrap_or(Path::new(".")))
+/// The next run replaces `record.json`, and a broken promise may never be seen again.
+fn conclude(record: &Record, out: &Path) -> Result<ExitCode> {
+    record.write(&out.join("record.json"))?;
+    let report = Report::of(record);
+    if !report.promises_held() {
+        let ended = jiff::Timestamp::now().strftime("%Y%m%dT%H%M%SZ");
+        let kept = out.join(format!("broken-{}-{ended}.json", record.seed));
+        fs::copy(out.join("record.json"), &kept)?;
+        eprintln!("A promise broke, so the record is also kept as {}.", kept.display());
+    }
+    publish(&report, out)
 }
 
-fn report(record: &Record, out: &Path) -> Result<ExitCode> {
-    let report = Report::of(record);
+fn report_again(path: &Path) -> Result<ExitCode> {
+    publish(&Report::of(&Record::read(path)?), path.parent().unwrap_or(Path::new(".")))
+}
+
+fn publish(report: &Report, out: &Path) -> Result<ExitCode> {
     fs::write(out.join("report.json"), serde_json::to_string_pretty(&report)?)?;
     fs::write(out.join("report.html"), report.page()?)?;
     eprintln!("The record, the logs and report.html are in {}.", out.display());

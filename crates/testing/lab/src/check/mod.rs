@@ -42,11 +42,12 @@ impl Verdict {
 
 type Check = fn(&Timeline, &mut Verdict);
 
-const PROMISES: [(&str, Check); 20] = [
+const PROMISES: [(&str, Check); 21] = [
     ("saved updates survive", observed::saved_updates_survive),
     ("one observed state", observed::one_state),
     ("the rest comes on its period", farms::the_rest_comes_on_its_period),
     ("one order", order::one_order),
+    ("no node ends behind", order::no_node_ends_behind),
     ("answers are kept", order::answers_are_kept),
     ("lockout rules", lockouts::rules_hold),
     ("lockouts match the order", lockouts::lists_match_the_order),

@@ -1,5 +1,7 @@
 //! Final decisions form one order on every honest node, never reversed, and it agrees with what
 //! each proposer was told.
+//!
+//! Two orders would be fatal, and a node that is behind has only lost time. So each has its own check.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -60,9 +62,13 @@ pub fn one_order(timeline: &Timeline, verdict: &mut Verdict) {
             });
         }
     }
+}
 
+/// Where [`one_order`] holds, what a node that fails this has shown is a beginning of that order.
+pub fn no_node_ends_behind(timeline: &Timeline, verdict: &mut Verdict) {
+    let record = timeline.record;
     let length = record.base() + the_order(timeline).len() as u64;
-    let highest = by_position.keys().max().map_or(record.base(), |&highest| highest);
+    let highest = shown(timeline).map(|entry| entry.position).max().unwrap_or(record.base());
     verdict.expect(length == highest, || format!("no node would show position {}", length + 1));
     let awaited = timeline.awaited().unwrap_or(highest);
     let is_level = |position| position == awaited || (awaited < highest && position > awaited);
@@ -95,7 +101,10 @@ pub fn answers_are_kept(timeline: &Timeline, verdict: &mut Verdict) {
                 let ordered = entries.iter().any(|entry| entry.id == *id);
                 let excused = timeline.may_have_lost(proposal.node, *at);
                 verdict.expect(ordered || entries.is_empty() && excused, || {
-                    format!("{} was saved as {id}, but never ordered", what())
+                    let last = record.closing.statuses.iter().find(|it| it.0 == proposal.node);
+                    let pending = last.and_then(|it| it.1.as_ref()).map(|it| it.pending);
+                    let end = format!("its node ended with {pending:?} pending");
+                    format!("{} was saved as {id}, but never ordered; {end}", what())
                 });
                 let mut deaths = timeline.deaths(proposal.node);
                 let forgot =

@@ -296,7 +296,12 @@ fn a_second_order_a_gap_or_a_step_back_is_caught() {
     breaks(promise, |r| _ = r.readings[2].seen.remove(1));
     breaks(promise, |r| r.statuses[1].answer.order_hash = "other".into());
     breaks(promise, |r| r.statuses.push(sample(0, 21.0, status(State::Live, 1))));
-    breaks(promise, |r| r.closing.statuses[1].1 = Some(status(State::Live, 3)));
+}
+
+#[test]
+fn a_node_that_ends_behind_is_caught_and_is_not_taken_for_a_second_order() {
+    let broken = broken_by(|r| r.closing.statuses[1].1 = Some(status(State::Live, 3)));
+    assert_eq!(broken, ["no node ends behind"]);
 }
 
 #[test]
@@ -393,7 +398,7 @@ fn a_node_may_end_without_a_liars_latest_entries_and_without_no_others() {
         }
     };
     is_allowed(ends_behind("c", 195.0));
-    for promise in ["one order", "followers keep up"] {
+    for promise in ["no node ends behind", "followers keep up"] {
         breaks(promise, ends_behind("c", 201.0));
         breaks(promise, ends_behind("b", 195.0));
     }
