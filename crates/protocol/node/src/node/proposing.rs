@@ -311,7 +311,8 @@ impl Node {
             self.pool.is_surplus(it.origin()) && !is_left_to_a_proposal_block()
         });
         if unsent.is_empty() || !self.pool.may_push(self.me) {
-            return;
+            // Other work has used up the share, and stops and retractions have a way of their own.
+            return unsent.iter().for_each(|(_, it)| self.pool.urge(it.origin()));
         }
         let withheld = self.pool.withheld();
         unsent.retain(|(_, it)| !withheld.contains(&it.origin()));
@@ -332,11 +333,8 @@ impl Node {
 
     pub(super) fn receive_entrusted(&mut self, now: Now, from: MemberId, mut came: Entrusted) {
         came.proposals.truncate(Entrusted::PROPOSALS_MAX);
-        came.proposals.retain(|unverified| {
-            let Some(new) = self.verify_if_new(now, unverified) else { return false };
-            self.take_fresh(now, new);
-            self.pool.holds(unverified) && !unverified.is_bulky()
-        });
+        came.proposals
+            .retain(|unverified| self.take_pushed(now, unverified) && !unverified.is_bulky());
         self.rounds.spread_entrusted(from, came, &self.mesh);
     }
 

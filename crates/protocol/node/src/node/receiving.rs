@@ -134,9 +134,7 @@ impl Node {
     fn receive_note(&mut self, now: Now, from: MemberId, note: Note, out: &mut Vec<Effect>) {
         match &note {
             Note::Proposal(unverified) => {
-                if let Some(proposal) = self.verify_if_new(now, unverified) {
-                    self.take_fresh(now, proposal);
-                }
+                self.take_pushed(now, unverified);
                 if from == note.id().author() && self.pool.note_push(unverified) {
                     self.rounds.spread_note(from, note, &self.mesh);
                 }
@@ -191,6 +189,16 @@ impl Node {
             let (head, crypto) = (self.agreement.head(), &self.agreement.crypto);
             self.agreement.checkpoints.hear(crypto, roll_call_message.author, attestation, head);
         }
+    }
+
+    /// Says whether it is new, and within its author's share. A retraction may have a place even if not.
+    pub(super) fn take_pushed(&mut self, now: Now, unverified: &UnverifiedProposal) -> bool {
+        let is_new = self.verify_if_new(now, unverified).map(|it| self.take_fresh(now, it));
+        let is_taken = is_new.is_some() && self.pool.holds(unverified);
+        if !self.pool.has_room_for(now.uptime, NoteId::Proposal(unverified.claimed_origin())) {
+            self.place_retraction(now, unverified);
+        }
+        is_taken
     }
 
     fn receive_backlog(&mut self, now: Now, unverified: &UnverifiedProposal) {

@@ -11,6 +11,7 @@
 
 mod note;
 mod patchy;
+mod precedence;
 pub mod shares;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -24,6 +25,7 @@ use tidewatch_mesh::{Allowance, Pace};
 
 pub use self::note::{Entrusted, Hop, Mention, Note, NoteId};
 use self::patchy::Patchy;
+use self::precedence::Precedence;
 use self::shares::{Shares, Usage};
 use crate::voting::roll_call::{self, RollCallMessage};
 
@@ -65,6 +67,7 @@ pub(crate) type Turn = (Duration, NoteId);
 #[derive(Default)]
 pub(crate) struct Pool {
     pub shares: Shares,
+    pub precedence: Precedence,
     pub wall: Timestamp,
     patchy: Patchy,
     /// The others who sign rounds, and so must be able to read a mention.
@@ -247,6 +250,11 @@ impl Pool {
         let is_due =
             move |it: &&Origin| self.urgent.contains(it) || self.is_overdue_retraction(now, **it);
         self.retractions.iter().filter(is_due).filter_map(|&it| self.proposal(it))
+    }
+
+    /// The retractions that are backlog, and so are offered in no other hurry.
+    pub fn old_retractions(&self) -> impl Iterator<Item = Origin> {
+        self.retractions.intersection(&self.backlog).copied()
     }
 
     pub fn urged(&self) -> usize {
@@ -518,9 +526,12 @@ impl Pool {
 
     /// Goes by the copy that is here, whatever else was ordered under its origin.
     pub fn remove_if_spent(&mut self, origin: Origin, ledger: &Ledger) {
-        if self.proposal(origin).is_some_and(|held| ledger.is_spent(held)) {
-            self.remove(NoteId::Proposal(origin));
+        let Some(held) = self.proposal(origin).filter(|held| ledger.is_spent(held)) else { return };
+        if held.decision().acts_while_pending() {
+            let bytes = codec::encoded_len(held);
+            self.precedence.note_ordered(origin.author, bytes);
         }
+        self.remove(NoteId::Proposal(origin));
     }
 
     fn remove(&mut self, id: NoteId) {
@@ -558,6 +569,7 @@ impl Pool {
     pub fn age(&mut self, now: Duration, me: MemberId) {
         self.shares.drain(now);
         self.patchy.age(now);
+        self.precedence.age(now);
         while let Some((_, id)) = self.fresh.pop_front_if(|(until, _)| now >= *until) {
             if let (NoteId::Proposal(origin), Some(held)) = (id, self.notes.get(&id)) {
                 self.turns.remove(&(held.overdue_at, id));

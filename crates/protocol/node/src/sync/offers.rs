@@ -5,7 +5,7 @@
 //! All that waits for room on the uplink. So a node also repeats its oldest proposals, whole and
 //! whether or not there is room, while they stay pending: they may be nowhere else.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use tidewatch_fleet::{IncarnationId, MemberId, MemberSet, codec};
 use tidewatch_ledger::{Ledger, Origin};
 use tidewatch_mesh::Class;
 
+use super::retractions::PER_AUTHOR_MAX;
 use super::{Context, Want, serve};
 use crate::pool::{Pool, Turn};
 use crate::wire::{Message, NoteId, Post};
@@ -31,6 +32,8 @@ const LEAVES_FANOUT: usize = 3;
 const IDS_MAX: usize = 128;
 /// In each offer. A node's neighbours then bring it about 100 kbit/s of backlog at most.
 const BACKLOG_IDS_MAX: usize = 8;
+/// In each offer, in place of other backlog. Stops and retractions are offered once to each neighbour.
+const RETRACTION_IDS_MAX: usize = 16;
 /// A neighbour may have lacked the room or the roster for a note when it was first offered.
 const START_OVER: Duration = Duration::from_secs(60);
 /// Few take longer than this to be final.
@@ -64,6 +67,7 @@ struct Link {
     offered: Option<Turn>,
     start_over_at: Duration,
     backlog_offered: Option<Origin>,
+    retractions_offered: BTreeSet<Origin>,
 }
 
 pub(crate) fn is_lacking(now: Duration, ledger: &Ledger, pool: &Pool, id: NoteId) -> bool {
@@ -201,11 +205,28 @@ impl Link {
         next
     }
 
+    /// Authors take turns, so that a flood of stops keeps no other author's stop waiting.
+    fn next_retractions(&mut self, pool: &Pool) -> Vec<Origin> {
+        self.retractions_offered.retain(|&it| pool.proposal(it).is_some());
+        let all = Vec::from_iter(pool.old_retractions());
+        let by_author = all.chunk_by(|one, other| one.author == other.author);
+        let turns = by_author.flat_map(|its| its.iter().take(PER_AUTHOR_MAX).enumerate());
+        let mut due = Vec::from_iter(turns.filter(|it| !self.retractions_offered.contains(it.1)));
+        due.sort_unstable();
+        let next = Vec::from_iter(due.into_iter().take(RETRACTION_IDS_MAX).map(|(_, &it)| it));
+        self.retractions_offered.extend(&next);
+        next
+    }
+
     fn offer(&mut self, peer: MemberId, context: &Context, post: &mut Post) {
         let (now, &Context { me, pool, .. }) = (post.now.uptime, context);
         let turns: Vec<Turn> = pool.overdue(now, self.offered).take(IDS_MAX).collect();
         self.offered = turns.last().copied().or(self.offered);
-        let backlog = self.next_backlog(me, pool).into_iter().map(NoteId::Proposal);
+        // The neighbour can't tell a stop by its id, so no other backlog is offered beside one.
+        let retractions = self.next_retractions(pool);
+        let backlog =
+            if retractions.is_empty() { self.next_backlog(me, pool) } else { retractions };
+        let backlog = backlog.into_iter().map(NoteId::Proposal);
         let mut ids: Vec<_> = turns.iter().map(|&(_, id)| id).chain(backlog).collect();
         let is_pressed = context.is_in_the_past
             || context.is_behind && (context.is_lean || post.budget.is_congested());

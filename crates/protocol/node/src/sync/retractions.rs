@@ -31,7 +31,7 @@ const LINK_WAIT_PER_BYTE: Duration = Duration::from_millis(8);
 const AGAIN_AFTER: Duration = Duration::from_secs(10);
 const DOUBLINGS_MAX: u32 = 6;
 /// Of each author, at a time. The next follow as those are ordered.
-const PER_AUTHOR_MAX: usize = 32;
+pub(super) const PER_AUTHOR_MAX: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Retractions {

@@ -2,6 +2,9 @@
 //!
 //! A proposal that has spread travels as a mention, and costs next to nothing. Any other travels
 //! whole, and a load takes only as much of those as can be sent in good time.
+//!
+//! Stops and retractions go ahead of all other work, whoever made them (`pool::precedence`). Each load
+//! still takes the first of the other work, so no number of stops can halt that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -60,11 +63,13 @@ impl Loading<'_> {
         view: &View<Payload>,
         underway: &Underway,
     ) -> Option<Origin> {
-        let firsts = places(waiting(pool, view, None), pool).filter(|&((turn, _), _)| turn == 1);
-        let firsts = firsts.map(|((_, since), it)| (it, since));
+        let firsts = places(waiting(pool, view, None), pool).filter(|(place, _)| place.is_first);
+        let firsts = firsts.map(|(place, it)| (it, place.since));
         let due = firsts.chain(expulsions::ripe(now, pool, view.forkers()));
-        let due = due.map(|(it, since)| (Some(it.origin()) != last, since, it.origin()));
-        due.filter(|&(.., origin)| !underway.was_left(origin)).min().map(|(.., origin)| origin)
+        // After a restart all have been here equally long. Heads too take the first of equals.
+        due.filter(|(it, _)| !underway.was_left(it.origin()))
+            .min_by_key(|&(it, since)| (Some(it.origin()) != last, since))
+            .map(|(it, _)| it.origin())
     }
 
     /// This node's own fresh work, if some has had no proposal block yet. What an earlier proposal
@@ -82,7 +87,7 @@ impl Loading<'_> {
         let (withheld, sure) = (self.pool.withheld(), self.forecast(round).sure);
         own.retain(|(it, _)| !withheld.contains(&it.origin()) && !sure.contains(&it.origin()));
         let room = LIGHT_BYTES_MAX - SLACK_BYTES;
-        let chosen = within(in_turns(own, self.pool), room, QUICK_BYTES_MAX, |_| true);
+        let chosen = in_turns(own, self.pool).take(room, QUICK_BYTES_MAX, |_| true);
         let proposals = chosen.iter().cloned().map(Into::into).collect();
         chosen.iter().any(is_new).then(|| Payload { proposals, ..Payload::default() })
     }
@@ -116,17 +121,18 @@ impl Loading<'_> {
         queue.retain(|it| authors.contains(it.author()));
         let is_whole = |it: &Proposal| self.is_stuck || !self.pool.has_spread(it.origin());
         if self.whole_bytes_max == 0 && !self.is_stuck {
-            queue.retain(|it| !is_whole(it));
+            queue.others.retain(|it| !is_whole(it));
         }
         // Heads go on, even if nobody can read the mentions in time.
         if is_headless(self.order) && !self.is_stuck && self.is_understudy(round) {
             room = room.min(UNABRIDGED_BYTES_MAX);
         }
-        let mut rest = within(queue.clone(), room, self.whole_bytes_max, is_whole);
+        let mut rest = queue.take(room, self.whole_bytes_max, is_whole);
         // Otherwise each head would carry much the same as the last, while the others waited.
-        if rest.len() < queue.len() || queue.len() > RUSH {
+        let queued = queue.iter().count();
+        if rest.len() < queued || queued > RUSH {
             queue.retain(|it| !likely.contains(&it.origin()));
-            rest = within(queue, room, self.whole_bytes_max, is_whole);
+            rest = queue.take(room, self.whole_bytes_max, is_whole);
         }
         chosen.extend(rest);
         load.proposals = chosen.into_iter().map(Into::into).collect();
@@ -148,7 +154,7 @@ impl Loading<'_> {
         let mut chosen =
             if self.is_stuck { self.expulsions(round, false, &mut room) } else { Vec::new() };
         let queue = in_turns(waiting(self.pool, self.view, Some(self.me)), self.pool);
-        chosen.extend(within(queue, room, QUICK_BYTES_MAX, |_| true));
+        chosen.extend(queue.take(room, QUICK_BYTES_MAX, |_| true));
         load.proposals = chosen.into_iter().map(Into::into).collect();
         load
     }
@@ -171,7 +177,7 @@ impl Loading<'_> {
         let listed = BTreeSet::from_iter(listed);
         let mut queue = in_turns(waiting(self.pool, self.view, None), self.pool);
         queue.retain(|it| self.pool.has_spread(it.origin()) && !listed.contains(&it.origin()));
-        within(queue, room, 0, |_| false)
+        queue.take(room, 0, |_| false)
     }
 
     /// They go first, backlog or not, or those left behind would take another change of roster.
@@ -202,7 +208,7 @@ pub(crate) fn has_burst(me: MemberId, pool: &Pool) -> bool {
 pub(crate) fn next_in_turn(me: MemberId, pool: &Pool, view: &View<Payload>) -> Vec<Origin> {
     let mut due = waiting(pool, view, Some(me));
     due.extend(pool.proposals().filter(|(it, _)| expulsions::is_one(it) && !it.is_bulky()));
-    in_turns(due, pool).into_iter().map(|it| it.origin()).collect()
+    in_turns(due, pool).iter().map(|it| it.origin()).collect()
 }
 
 /// Whether the last round to be ordered had no head.
@@ -224,9 +230,44 @@ fn waiting<'a>(pool: &'a Pool, view: &View<Payload>, me: Option<MemberId>) -> Ve
                 || !lapses_with(view.forkers(), it))
             && (Some(it.author()) == me
                 || pool.is_welcome(it.author())
+                || it.decision().acts_while_pending()
                 || pool.backlog().contains(&it.origin()))
     };
     pool.proposals().filter(may_go).collect()
+}
+
+/// Proposals in the order that loads take them.
+#[derive(Default)]
+struct Queue<'a> {
+    /// The stops and retractions that have precedence.
+    urgent: Vec<&'a Arc<Proposal>>,
+    others: Vec<&'a Arc<Proposal>>,
+}
+
+impl<'a> Queue<'a> {
+    fn iter(&self) -> impl Iterator<Item = &'a Arc<Proposal>> {
+        self.urgent.iter().chain(&self.others).copied()
+    }
+
+    fn retain(&mut self, keep: impl Fn(&Proposal) -> bool) {
+        self.urgent.retain(|it| keep(it));
+        self.others.retain(|it| keep(it));
+    }
+
+    /// The urgent leave the others a quarter of `room`, which in a candidate block holds any one.
+    fn take(
+        &self,
+        room: usize,
+        whole_bytes_max: usize,
+        is_whole: impl Fn(&Proposal) -> bool,
+    ) -> Vec<Arc<Proposal>> {
+        let mut chosen = within(self.urgent.clone(), room - room / 4, whole_bytes_max, &is_whole);
+        let bytes: usize = chosen.iter().map(codec::encoded_len).sum();
+        let whole_bytes = chosen.iter().filter(|it| is_whole(it)).map(codec::encoded_len).sum();
+        let whole_bytes_left = whole_bytes_max.saturating_sub(whole_bytes);
+        chosen.extend(within(self.others.clone(), room - bytes, whole_bytes_left, is_whole));
+        chosen
+    }
 }
 
 /// The first of a queue, as many as fit `room`. Of those that travel whole, one goes in any case.
@@ -258,31 +299,61 @@ fn within(
 /// Authors take turns, so that a flood gets its share and no more. Within a turn, the author that has
 /// waited longest here goes first. A proposal's own date would let a liar keep the front. Someone is
 /// standing by for the fresh, so they have turns of their own beside their author's backlog.
-fn in_turns<'a>(proposals: Vec<Pending<'a>>, pool: &Pool) -> Vec<&'a Arc<Proposal>> {
-    let mut queue =
-        Vec::from_iter(places(proposals, pool).filter(|&((turn, _), _)| turn <= AHEAD_MAX));
-    queue.sort_by_key(|&(place, _)| place);
-    queue.into_iter().map(|(_, proposal)| proposal).collect()
+fn in_turns<'a>(proposals: Vec<Pending<'a>>, pool: &Pool) -> Queue<'a> {
+    let (mut placed, mut queue) = (Vec::from_iter(places(proposals, pool)), Queue::default());
+    placed.sort_by_key(|(place, _)| (place.turn, place.since));
+    for (place, proposal) in placed {
+        match place.turn {
+            Turn::Urgent(_) => queue.urgent.push(proposal),
+            Turn::Other(..=AHEAD_MAX) => queue.others.push(proposal),
+            Turn::Other(_) => {}
+        }
+    }
+    queue
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    Urgent(usize),
+    Other(usize),
+}
+
+struct Place {
+    turn: Turn,
+    since: Duration,
+    /// It waits for nothing else of its author's.
+    is_first: bool,
 }
 
 /// Each author's oldest go first, except that none goes before its motions. A change of roster stops
-/// the fleet for some seconds, and those that waited through a cut should do so together. Its
-/// retractions and stops come next, since until they are ordered other nodes call their turbines safe.
+/// the fleet for some seconds, and those that waited through a cut should do so together. Those
+/// of its retractions and stops that have no precedence come next.
 fn places<'a>(
     mut proposals: Vec<Pending<'a>>,
     pool: &Pool,
-) -> impl Iterator<Item = ((usize, Duration), &'a Arc<Proposal>)> {
+) -> impl Iterator<Item = (Place, &'a Arc<Proposal>)> {
     proposals.sort_by_key(|(it, _)| match it.decision() {
         Decision::Motion(_) => (0, it.made()),
         urgent if urgent.acts_while_pending() => (1, it.made()),
         _ => (2, it.made()),
     });
     let mut turns: BTreeMap<(MemberId, bool), usize> = BTreeMap::new();
+    let mut urgent_bytes: BTreeMap<MemberId, usize> = BTreeMap::new();
     proposals.into_iter().map(move |(proposal, since)| {
+        if proposal.decision().acts_while_pending() {
+            let bytes = urgent_bytes.entry(proposal.author()).or_default();
+            let before = std::mem::replace(bytes, *bytes + codec::encoded_len(proposal));
+            if let Some(turn) = pool.precedence.place(proposal.author(), before) {
+                return (
+                    Place { turn: Turn::Urgent(turn), since, is_first: before == 0 },
+                    proposal,
+                );
+            }
+        }
         let is_backlog = pool.backlog().contains(&proposal.origin());
         let turn = turns.entry((proposal.author(), is_backlog)).or_default();
         *turn += 1;
-        ((*turn, since), proposal)
+        (Place { turn: Turn::Other(*turn), since, is_first: *turn == 1 }, proposal)
     })
 }
 
@@ -306,6 +377,32 @@ mod tests {
         let each = codec::encoded_len(&proposal);
         let taken = |bytes_max| within(vec![&proposal; 9], usize::MAX, bytes_max, |_| true).len();
         assert_eq!([0, 3 * each - 1, 3 * each].map(taken), [1, 2, 3]);
+    }
+
+    fn stop(author: u16, sequence: u64) -> Arc<Proposal> {
+        let (crypto, key) = (Crypto::new(Hash::ZERO), trial::member_key(0));
+        let request = Request::by("ada", Decision::StopWork { group: None });
+        let origin = Origin { author: MemberId(author), start: IncarnationId(0), sequence };
+        Proposal::sign(&crypto, &key, origin, Timestamp(sequence), request).into()
+    }
+
+    #[test]
+    fn a_load_takes_each_authors_stop_before_older_work_and_still_takes_one_other() {
+        let held = [lockout(0, 0), lockout(1, 1), stop(2, 2), stop(2, 3), stop(3, 4)];
+        let came = held.iter().map(|it| (it, Duration::from_secs(it.origin().sequence)));
+        let queue = in_turns(came.collect(), &Pool::default());
+        let taken = queue.take(HEAVY_BYTES_MAX, 2 * codec::encoded_len(&held[2]), |_| true);
+        assert_eq!(Vec::from_iter(taken.iter().map(|it| it.origin().sequence)), [2, 4, 0]);
+    }
+
+    /// Otherwise a whole fleet would watch one that no head takes for minutes, and think itself stuck.
+    #[test]
+    fn after_a_restart_the_proposal_that_is_watched_is_the_one_that_heads_take_first() {
+        let (mut pool, now) = (Pool::default(), Duration::ZERO);
+        [lockout(0, 9), lockout(1, 3)].into_iter().for_each(|it| pool.insert_backlog(now, it));
+        let view = View::new(trial::genesis(&[1; 4]).roster().into(), 0);
+        let watched = Loading::oldest((now, None), &pool, &view, &Underway::default());
+        assert_eq!(watched, Some(next_in_turn(MemberId(2), &pool, &view)[0]));
     }
 
     #[test]
