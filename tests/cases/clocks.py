@@ -142,5 +142,54 @@ def pending_release_outlasts_a_restart_of_every_process(site):
     return verdicts == ["final", "final"], f"the pending release and a fresh one are {verdicts}"
 
 
+@case
+def lockout_that_expires_while_most_machines_reboot_is_refused(site):
+    site.found(4)
+    site.grant(kind="lockout", turbine="T1")
+    others = list(site.nodes)[1:]
+    site.end(*others)
+    streams.until("the stall", lambda: site.status("p001")["state"] != "live")
+    lockouts = [site.propose(kind="lockout", turbine=f"T{it}", expires_in_s=it) for it in (5, 3600)]
+    time.sleep(15)
+    pretend_a_reboot(site)
+    site.start(*others)
+    site.await_live(*site.nodes)
+    verdicts = [it["code"] or it["status"] for it in map(site.verdict, lockouts)]
+    return verdicts == ["expired", "final"], f"lockouts that last 5 s and an hour are {verdicts}"
+
+
+@case
+def pending_release_outlasts_a_crash_of_most_processes_after_an_earlier_reboot(site):
+    site.found(4)
+    site.grant(kind="lockout", turbine="T1")
+    site.end(*site.nodes)
+    pretend_a_reboot(site)
+    site.start(*site.nodes)
+    site.await_live(*site.nodes)
+    lockout = site.grant(kind="lockout", turbine="T2")
+    time.sleep(15)
+    others = list(site.nodes)[1:]
+    site.end(*others)
+    release = site.propose(kind="release", lockout=lockout, expires_in_s=600)
+    site.start(*others)
+    site.await_live(*site.nodes)
+    verdict = site.verdict(release)
+    return verdict["status"] == "final", f"the release is {verdict['code'] or verdict['status']}"
+
+
+@case
+def lockout_with_a_crew_is_not_dated_before_a_new_fleet_has_a_time(site):
+    site.write_fleet(4, register=True)
+    site.start("p001")
+    streams.until("p001 to answer", lambda: site.get("/v1/status"))
+    request = ("lockout", "T042", "--crew", "C3", *SAM)
+    code, printed = site.command(*request, "--wait", 1, node="p001")
+    site.start(*list(site.nodes)[1:])
+    site.await_live(*site.nodes)
+    site.must(*request, node="p001")
+    verdicts = [it["code"] or it["status"] for it in site.order()]
+    return code != 0 and "can't date" in printed and verdicts == ["final"], f"{verdicts}, after: {printed}"
+
+
 if __name__ == "__main__":
     sys.exit(streams.main(*sys.argv[1:], cases=CASES, new_site=restores.Site) if sys.argv[1:] else __doc__)

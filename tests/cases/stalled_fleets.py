@@ -402,6 +402,32 @@ def _(fleet, do_both_lie):
     holds(slowed < 8 * max(calm, 1), f"a lockout took {calm:.1f} s, and takes {slowed:.1f} s with liars of no weight")
 
 
+@case
+def release_that_only_two_of_four_cited_before_a_stall_expires(fleet):
+    """The other two die while the fleet rests between rounds, so the first two have yet to sign."""
+    fleet.is_geo = True
+    p1, _, p3, p4 = fleet.found([1] * 4)
+    lockout = p1.grant(kind="lockout", turbine="T1")
+    p1.await_certificate()
+    time.sleep(7)
+    last = p1.status()["round"]
+    until("a round to end", lambda: p1.status()["round"] > last)
+    time.sleep(0.3)
+    p3.end(), p4.end()
+    time.sleep(0.5)
+    status, record = p1.call("/v1/decisions", {"kind": "release", "lockout": lockout, "expires_in_s": 10})
+    assert status == 202, record
+    time.sleep(30)
+    p3.start()
+
+    def verdict():
+        seen = p1.call(f"/v1/decisions/{record['id']}?stale=true")[1]
+        return seen.get("status") in ("final", "refused") and (seen["code"] or "final")
+
+    code = until("a verdict", slowly(verdict), 130)
+    holds(code == "expired", f"a release that lasts 10 s is {code} after a stall of 30 s")
+
+
 def play(bin, name):
     sh("ip", "link", "set", "lo", "up", "mtu", 1500)
     fleet = Fleet(Path(bin).resolve(), Path(tempfile.mkdtemp(prefix="core-")))

@@ -77,6 +77,11 @@ impl UnverifiedProposal {
         self.0.decision().is_crew_work()
     }
 
+    /// Whether a winner that is `dated` so could grant it, though it is too late for that at `time`.
+    pub fn may_expire_between(&self, dated: Timestamp, time: Timestamp) -> bool {
+        self.0.last_to_grant(dated).is_some_and(|last| last < time)
+    }
+
     /// A forger's do no harm: they only ask what the voters' clocks said.
     pub(crate) fn deadlines(&self, time: Timestamp) -> impl Iterator<Item = Timestamp> + use<> {
         self.0.deadlines(time)

@@ -204,6 +204,11 @@ impl Order {
 }
 
 impl<P> View<P> {
+    /// The time of a winner that cites this list.
+    pub fn time_of_list(&self, round: Round, list: Citation) -> Option<Timestamp> {
+        self.listed(round, list).map(|listed| listed.time)
+    }
+
     /// The lists that a head would order if it cited this one, and came next after `last_head`.
     pub fn would_order(
         &self,

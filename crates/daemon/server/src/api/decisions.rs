@@ -169,6 +169,7 @@ impl From<WriteError> for Problem {
                 ProposeError::NotCurrent(_)
                 | ProposeError::LostDisk
                 | ProposeError::NoDate
+                | ProposeError::TimeUnknown
                 | ProposeError::UnsureDate,
             ) => Problem::unavailable("not_current", error),
             WriteError::Refused(ProposeError::SentUnsaved(_)) => {

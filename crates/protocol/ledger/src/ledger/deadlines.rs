@@ -41,11 +41,14 @@ pub fn judging_time(time: Timestamp, missed: Option<Timestamp>) -> Timestamp {
 }
 
 impl Proposal {
+    pub(crate) fn last_to_grant(&self, time: Timestamp) -> Option<Timestamp> {
+        self.expires_at().filter(|&last| time <= last).map(|last| last.max(time.after(GRACE)))
+    }
+
     pub(crate) fn deadlines(&self, time: Timestamp) -> impl Iterator<Item = Timestamp> + use<> {
         // From here, agreed time can rise to meet its date.
         let within_lead = self.made().before(LEAD_MAX);
-        let last = self.expires_at().filter(|&last| time <= last);
-        let expired = last.map(|last| last.max(time.after(GRACE)).after(INSTANT));
+        let expired = self.last_to_grant(time).map(|last| last.after(INSTANT));
         let turning_points = [Some(within_lead), self.earliest(), expired].into_iter().flatten();
         // Voters sign whole seconds, so deadlines within one can share a count.
         turning_points

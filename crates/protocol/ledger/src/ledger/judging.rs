@@ -60,6 +60,7 @@ impl Ledger {
         } else {
             self.set_time(Setting::at(self.agreed_time), Edition::of(self.roster()));
             self.note_outage();
+            proposals.retain(|it| !self.awaits_a_known_time(it));
             self.agreed_time
         };
         let (before, mut entries) = (self.begin_head(time), Vec::new());

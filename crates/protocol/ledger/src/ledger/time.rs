@@ -7,6 +7,7 @@
 //!
 //! A fleet that starts with its clocks unset can't tell how long it was down. Its voters say so, by
 //! signing [`Timestamp::UNKNOWN`]. That sets the time to where it stood, and so voids the same things.
+//! Anything else that may have expired meanwhile gets no verdict until a winner's time is known.
 
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use tidewatch_fleet::{Hash, Timestamp};
 
 use super::Ledger;
 use crate::edition::Edition;
-use crate::{CLOCK_ERROR_MAX, Decision, Request};
+use crate::{CLOCK_ERROR_MAX, Decision, Proposal, Request};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Settings {
@@ -100,6 +101,14 @@ impl Ledger {
     /// What a request for this must name, if the time has been set.
     pub(super) fn setting_for(&self, decision: &Decision) -> Option<Hash> {
         self.work.settings.receipt_for(decision)
+    }
+
+    /// Whether a winner of unknown time, which has just set the time, leaves this proposal pending.
+    /// Older rules judge it as if no time had passed.
+    pub(super) fn awaits_a_known_time(&self, proposal: &Proposal) -> bool {
+        Edition::of(self.roster()) >= Edition::Rules9
+            && proposal.expires_at().is_some_and(|last| self.agreed_time <= last)
+            && self.setting_for(proposal.decision()).is_none()
     }
 
     /// A later time is left to the next head to bring.

@@ -174,3 +174,15 @@ fn a_deadline_that_was_extended_on_the_wrong_time_moves_back_though_its_crew_was
     let due = fleet.live().dispatch.as_ref().unwrap().due;
     assert!((fleet.time..=fleet.time.after(MINUTE * 11)).contains(&due), "{due:?}");
 }
+
+#[test]
+fn a_motion_is_left_pending_by_voters_that_do_not_know_the_time_and_judged_by_the_next() {
+    for (outage, refusal) in [(MINUTE, None), (DAY * 365, Some(Refusal::MotionLapsed))] {
+        let mut fleet = Fleet::of(4);
+        let motion = fleet.motion(Act::Weight { member: "p002".into(), weight: 1 }, &[0, 1]);
+        let motion = fleet.sign(0, motion);
+        fleet.wait(outage);
+        assert_eq!(fleet.ledger.apply(&fleet.crypto, Timestamp::UNKNOWN, [&motion]), []);
+        assert_eq!(fleet.order(&[&motion]), [refusal.map_or(Ok(motion.id()), Err)]);
+    }
+}

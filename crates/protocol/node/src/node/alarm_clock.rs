@@ -57,6 +57,8 @@ pub(super) struct AlarmClock {
     /// How often the fleet's time had been set, by the ledger that this start found on its disk.
     pub times_set: u32,
     keep_at: Duration,
+    /// The disk still has the mark of a reboot.
+    is_marked: bool,
     /// The latest agreed time, and how many have been seen since the start.
     seen: (Timestamp, u8),
 }
@@ -75,7 +77,8 @@ impl AlarmClock {
             }
         });
         let (started, keep_at) = ((boot, now.uptime), now.uptime);
-        AlarmClock { started, kept, times_set: 0, keep_at, seen: Default::default() }
+        let is_marked = kept.is_some_and(|it| it.has_rebooted);
+        AlarmClock { started, kept, times_set: 0, keep_at, is_marked, seen: Default::default() }
     }
 }
 
@@ -133,7 +136,10 @@ impl Node {
     }
 
     pub(super) fn keep_alarm_time(&mut self, now: Now, out: &mut Vec<Effect>) {
-        if now.uptime >= self.alarm_clock.keep_at {
+        // Until the mark is off the disk, a crash of the process counts as a reboot.
+        let clears_mark = self.alarm_clock.is_marked && !self.has_rebooted();
+        if now.uptime >= self.alarm_clock.keep_at || clears_mark {
+            self.alarm_clock.is_marked = self.has_rebooted();
             self.alarm_clock.keep_at = now.uptime + KEEP_EVERY;
             let (agreed, (last, count)) = (self.ledger().agreed_time(), self.alarm_clock.seen);
             self.alarm_clock.seen = (agreed, count.saturating_add((agreed > last).into()));
@@ -146,7 +152,7 @@ impl Node {
             };
             out.push(Effect::Archive(Task::keep(Key::Times, &kept)));
             // The store is flushed when the log is rewritten, which in a cut may be never.
-            if !self.freshness.is_current(now.uptime) {
+            if clears_mark || !self.freshness.is_current(now.uptime) {
                 out.push(Effect::Archive(Task::Flush));
             }
         }

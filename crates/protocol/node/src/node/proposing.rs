@@ -90,6 +90,7 @@ impl Node {
             }
             verdict => verdict.map_err(|refusal| self.refusing(refusal))?,
         }
+        self.ensure_can_date(&request)?;
         if !self.proposals.has_room_for(&request.decision, ledger) {
             let oldest = self.pool.fresh_by(self.me).map(|(_, since)| since).min();
             let has_moved = oldest.is_some_and(|since| self.rounds.progress.since > since);
@@ -110,10 +111,20 @@ impl Node {
         self.ledger().ensure_room_to_sign(request, &signers)?;
         let is_unsigned = request.signatures().is_empty() && !signers.is_empty();
         match &request.decision {
-            _ if !is_unsigned => Ok(signers),
+            _ if !is_unsigned => self.ensure_can_date(request).map(|()| signers),
             Decision::Revoke { .. } if !self.is_date_sure(now) => Err(ProposeError::UnsureDate),
             guard if guard.is_guard() && self.has_no_date(now) => Err(ProposeError::NoDate),
-            _ => Ok(signers),
+            _ => self.ensure_can_date(request).map(|()| signers),
+        }
+    }
+
+    /// What people have signed bears its date already.
+    fn ensure_can_date(&self, request: &Request) -> Result<(), ProposeError> {
+        let needs_date = request.decision.goes_stale() && request.signatures().is_empty();
+        if needs_date && self.has_lost_count_of_time() {
+            Err(ProposeError::TimeUnknown)
+        } else {
+            Ok(())
         }
     }
 

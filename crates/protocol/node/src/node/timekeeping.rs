@@ -57,6 +57,12 @@ impl Node {
             || self.has_been_live() && now.wall <= self.time_reached(now).after(CLOCK_ERROR_MAX)
     }
 
+    /// Whether [`Node::time_reached`] may be behind by any length of time: after a reboot, or before a new
+    /// fleet's first head. A request that is dated by it could have expired as it was made.
+    pub(super) fn has_lost_count_of_time(&self) -> bool {
+        self.is_alarm_time_unknown() || self.ledger().agreed_time() == Timestamp::default()
+    }
+
     /// A time that the fleet's has surely reached.
     pub fn time_reached(&self, now: Now) -> Timestamp {
         self.clock.read(now.uptime).max(self.time_reached_across_starts(now).unwrap_or_default())

@@ -29,6 +29,11 @@ pub enum ProposeError {
     LostDisk,
     #[error("this node has yet to catch up, and its clock is not set. Set it, and ask again")]
     NoDate,
+    #[error(
+        "this node has not been live since its machine started or its fleet was founded, so it can't \
+         date a request that expires. Ask again once it is live, or ask another node"
+    )]
+    TimeUnknown,
     /// A revocation ends the key that was in force at its date, so an early date would spare a stolen key.
     #[error(
         "this node is not live and is unsure of the time, so it can't tell which key a revocation \

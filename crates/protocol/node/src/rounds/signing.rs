@@ -16,6 +16,7 @@ use tidewatch_order::{
 use super::gossip::DIRECT_MEMBERS_MAX;
 use super::voter::{
     Audience, Held, Loading, Mark, Pace, has_room_for_a_proposal_block, is_headless,
+    orders_what_expired_by,
 };
 use super::{Events, News, Rounds, Scene};
 use crate::agreement::Agreement;
@@ -99,6 +100,9 @@ impl Rounds {
         let stands_below = stands_below.max(self.voter.cadence.may_begin_below());
         let due = self.events_due(clearance, stands_below, &scene);
         self.voter.considered = self.voter.considered.max(scene.agreement.at(stands_below));
+        if due.iter().any(|it| matches!(it, Event::RoundBlock(_))) {
+            self.voter.breaks.note_round_block(scene.now.uptime);
+        }
         due.into_iter()
             .filter_map(|event| self.seal(event, key, clearance, scene.agreement))
             .collect()
@@ -110,7 +114,7 @@ impl Rounds {
         stands_below: Round,
         scene: &Scene,
     ) -> Vec<Event> {
-        let (Agreement { view, order, .. }, voter) = (&*scene.agreement, &self.voter);
+        let (Agreement { view, order, ledger, .. }, voter) = (&*scene.agreement, &self.voter);
         let (frontier, cited) = (view.frontier(), view.at(view.frontier().saturating_sub(1)));
         let loners = &self.gossip.loners().clone();
         let conduct = Conduct {
@@ -126,6 +130,7 @@ impl Rounds {
             loners,
         };
         self.gossip.is_stuck = conduct.is_stuck();
+        let break_ended_at = voter.breaks.ended_at(scene.now);
         let loading = Loading {
             me: self.me,
             now: scene.now.uptime,
@@ -135,11 +140,21 @@ impl Rounds {
             voter,
             whole_bytes_max: self.whole_bytes_max(scene),
             is_stuck: conduct.is_stuck(),
+            missed: break_ended_at.map(|it| (ledger.agreed_time(), it)),
         };
         let round_block = match conduct.next_round_block() {
-            Due::Now(round_block)
+            Due::Now(mut round_block)
                 if round_block.height.round < frontier || voter.cadence.has_begun() =>
             {
+                if let Some(time) = break_ended_at {
+                    let below = round_block.height.round.saturating_sub(1);
+                    let cited = round_block.payload_blocks.iter().filter(|&&(slot, hash)| {
+                        view.payload_block(below, slot, hash).is_some_and(|it| {
+                            !orders_what_expired_by(time, it, (view, order, ledger))
+                        })
+                    });
+                    round_block.payload_blocks = cited.copied().collect();
+                }
                 Some(round_block)
             }
             _ => None,

@@ -20,6 +20,15 @@ fn ask(fleet: &mut Fleet, host: usize, signer: usize, decision: Decision) -> Opt
     fleet.propose(host, request)?.ok()
 }
 
+/// Why the node would make no draft of it.
+fn draft(fleet: &Fleet, decision: Decision) -> Option<ProposeError> {
+    let host = &fleet.hosts[HERE];
+    let (node, now) = (host.node().unwrap(), host.clock(fleet.now()));
+    let mut request = Request::by("crew", decision);
+    request.consent = Some(node.consent(now, &request).into());
+    node.screen_draft(now, &request).err()
+}
+
 /// A proposal is awaited only once it is flushed.
 fn settle(fleet: &mut Fleet) -> Outcome {
     fleet.run(seconds(1))?;
@@ -180,14 +189,26 @@ fn a_fresh_lock_off_is_granted_after_its_process_was_long_down_in_a_cut() -> Out
 }
 
 #[test]
-#[should_panic(expected = "it had expired before it was made")] // Open: verdict-5
-fn known_bug_a_fresh_lock_off_expires_after_a_long_time_down_in_a_cut() {
-    let without_power = |fleet: &mut Fleet| {
+fn a_node_that_was_without_power_in_a_cut_drafts_no_lock_off_until_it_can_date_one() -> Outcome {
+    // The clock is right, at the time of the shutdown, or unset.
+    for skew_ms in [0, -600_000, -86_400_000] {
+        let (mut fleet, lock) = at_work(1)?;
+        fleet.cut(&BTreeSet::from([HERE]));
         fleet.hosts[HERE].lose_power();
-        down_for_ten_minutes(fleet);
-    };
-    let refusal = after_waiting(seconds(10), without_power).unwrap();
-    assert_ne!(refusal, Some(Refusal::Expired), "it had expired before it was made");
+        fleet.run(seconds(600))?;
+        fleet.hosts[HERE].clock_skew_ms = skew_ms;
+        fleet.start(HERE);
+        fleet.run(seconds(30))?;
+        assert_eq!(draft(&fleet, Decision::LockOff { lock }), Some(ProposeError::TimeUnknown));
+        assert_eq!(draft(&fleet, Decision::Lockout { turbine: "T2".into() }), None);
+        fleet.heal();
+        settle(&mut fleet)?;
+        assert_eq!(draft(&fleet, Decision::LockOff { lock }), None);
+        let off = ask(&mut fleet, HERE, 4, Decision::LockOff { lock }).unwrap();
+        settle(&mut fleet)?;
+        assert_eq!(refusal(&fleet, off), None);
+    }
+    Ok(())
 }
 
 /// A lock-off waits among the `cut_off`, and then every node is stopped for ten minutes that no wall clock counts.
@@ -272,13 +293,7 @@ fn a_release_is_granted_as_soon_as_a_fleet_is_live_after_a_power_cut() -> Outcom
 #[test]
 fn a_revocation_is_drafted_in_a_cut_only_by_a_node_that_is_sure_of_the_time() -> Outcome {
     let (mut fleet, _) = at_work(1)?;
-    let draft = |fleet: &Fleet| {
-        let (host, request) = (&fleet.hosts[HERE], Decision::Revoke { person: person(4) });
-        let (node, now) = (host.node().unwrap(), host.clock(fleet.now()));
-        let mut request = Request::by("crew", request);
-        request.consent = Some(node.consent(now, &request).into());
-        node.screen_draft(now, &request).err()
-    };
+    let draft = |fleet: &Fleet| draft(fleet, Decision::Revoke { person: person(4) });
     fleet.cut(&BTreeSet::from([HERE]));
     fleet.run(seconds(60))?;
     assert_eq!(draft(&fleet), None);

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_fleet::{MemberId, MemberSet, Round, codec};
+use tidewatch_fleet::{MemberId, MemberSet, Round, Timestamp, codec};
 use tidewatch_ledger::{Decision, Origin, Proposal};
 use tidewatch_order::{BULK_BYTES_MAX, HEAVY_BYTES_MAX, HEAVY_RANKS, LIGHT_BYTES_MAX, Order, View};
 
@@ -52,6 +52,9 @@ pub(crate) struct Loading<'a> {
     pub whole_bytes_max: usize,
     /// Then no forecast is trusted.
     pub is_stuck: bool,
+    /// The agreed time and the end of a recent break. What expired between them waits for a later load,
+    /// since voters would not cite this one (`breaks`).
+    pub missed: Option<(Timestamp, Timestamp)>,
 }
 
 impl Loading<'_> {
@@ -112,7 +115,7 @@ impl Loading<'_> {
         let mut chosen = self.expulsions(round, is_heavy, &mut room);
 
         let Forecast { sure, likely, proposed } = self.forecast(round);
-        let mut queue = in_turns(waiting(self.pool, self.view, Some(self.me)), self.pool);
+        let mut queue = self.queue(Some(self.me));
         queue.retain(|it| !sure.contains(&it.origin()));
         // Whoever has missed a proposal block would hold up its round block to fetch what a mention
         // of it means. But an author's other proposals must not overtake it.
@@ -153,10 +156,18 @@ impl Loading<'_> {
         let mut room = LIGHT_BYTES_MAX - SLACK_BYTES - codec::encoded_len(&load);
         let mut chosen =
             if self.is_stuck { self.expulsions(round, false, &mut room) } else { Vec::new() };
-        let queue = in_turns(waiting(self.pool, self.view, Some(self.me)), self.pool);
+        let queue = self.queue(Some(self.me));
         chosen.extend(queue.take(room, QUICK_BYTES_MAX, |_| true));
         load.proposals = chosen.into_iter().map(Into::into).collect();
         load
+    }
+
+    fn queue(&self, me: Option<MemberId>) -> Queue<'_> {
+        let mut due = waiting(self.pool, self.view, me);
+        if let Some((agreed, ended)) = self.missed {
+            due.retain(|(it, _)| !it.has_expired(ended) || it.has_expired(agreed));
+        }
+        in_turns(due, self.pool)
     }
 
     fn is_understudy(&self, round: Round) -> bool {
@@ -175,7 +186,7 @@ impl Loading<'_> {
             (self.view.floor()..round.saturating_sub(1)).flat_map(|it| self.view.lists(it));
         let listed = earlier.flat_map(|list| &list.load.proposals).map(|it| it.claimed_origin());
         let listed = BTreeSet::from_iter(listed);
-        let mut queue = in_turns(waiting(self.pool, self.view, None), self.pool);
+        let mut queue = self.queue(None);
         queue.retain(|it| self.pool.has_spread(it.origin()) && !listed.contains(&it.origin()));
         queue.take(room, 0, |_| false)
     }

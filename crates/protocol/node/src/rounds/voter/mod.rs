@@ -6,6 +6,7 @@
 //! either: lists carry the oldest when that is long overdue, and any head orders the lists below
 //! it. `nonces` go the last two ways. The `cadence` says which round is still in reach.
 
+mod breaks;
 mod cadence;
 mod expulsions;
 mod loading;
@@ -20,6 +21,8 @@ use tidewatch_fleet::{Height, Round};
 use tidewatch_ledger::Origin;
 use tidewatch_order::Quorums;
 
+use self::breaks::Breaks;
+pub(super) use self::breaks::orders_what_expired_by;
 pub(super) use self::cadence::{Cadence, Pace};
 pub(crate) use self::loading::has_burst;
 pub(super) use self::loading::{Loading, is_headless, next_in_turn};
@@ -37,6 +40,7 @@ use crate::pool::Pool;
 pub(super) struct Voter {
     pub quorums: Quorums,
     pub cadence: Cadence,
+    pub breaks: Breaks,
     pub proposal_window: ProposalWindow,
     pub nonces: FreshnessNonces,
     pub underway: Underway,
