@@ -428,6 +428,23 @@ def release_that_only_two_of_four_cited_before_a_stall_expires(fleet):
     holds(code == "expired", f"a release that lasts 10 s is {code} after a stall of 30 s")
 
 
+@case
+def platform_taken_back_from_a_forger_joins_the_rest(fleet):
+    p1, p2, *vessels = fleet.found([1, 1], [1, 1, 1])
+    p1.lie("forge")
+    for vessel in vessels:
+        vessel.grant(kind="lockout", turbine=f"T{next(fleet.tags)}")
+    time.sleep(15)
+    p1.end()
+    fleet.rotate(p1, p2, "--stolen")
+    p1.start()
+    await_new_key(p1)
+    decides([*vessels, p1, p2], "p1's new key")
+    p2.end()
+    time.sleep(10)
+    decides([*vessels, p1], "p2 went down, with four of five up and linked")
+
+
 def play(bin, name):
     sh("ip", "link", "set", "lo", "up", "mtu", 1500)
     fleet = Fleet(Path(bin).resolve(), Path(tempfile.mkdtemp(prefix="core-")))

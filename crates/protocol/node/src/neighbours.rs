@@ -133,6 +133,10 @@ impl Neighbours {
         self.typical
     }
 
+    pub fn pardon(&mut self, member: MemberId) {
+        self.bluffers.remove(&member);
+    }
+
     /// At the uptime `as_of`, nobody had reached `frontier`.
     pub fn refute(&mut self, now: Duration, (as_of, frontier): (Duration, Height)) {
         for (&peer, link) in &mut self.links {

@@ -91,6 +91,10 @@ impl Witness {
         self.judged.came_late(proposal);
     }
 
+    pub fn pardon(&mut self, member: MemberId) {
+        self.accusations.discredited.remove(member);
+    }
+
     /// For when the roster has changed, which shows that others' accusations are getting somewhere.
     pub fn renew_patience(&mut self, now: Duration) {
         self.accusations.renew_patience(now);

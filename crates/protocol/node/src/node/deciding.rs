@@ -59,11 +59,19 @@ impl Node {
         let of_a_former_disk: BTreeSet<_> = own.map(|it| it.origin()).collect();
         let key = |roster: &Roster, author| roster.get(author).map(|member| member.key);
         let rekeyed = after.iter().filter(|&(id, member)| key(before, id) != Some(member.key));
-        rekeyed.for_each(|(id, _)| self.pool.shares.pardon(id));
+        rekeyed.for_each(|(id, _)| self.pardon(id));
         self.strand(now, |it| {
             (it.author() != me || of_a_former_disk.contains(&it.origin()))
                 && key(before, it.author()) != key(&after, it.author())
         });
+    }
+
+    /// For a member that has a new key. Whatever this node holds against it was done under the old one.
+    fn pardon(&mut self, member: MemberId) {
+        self.pool.shares.pardon(member);
+        self.rounds.pardon(member);
+        self.neighbours.pardon(member);
+        self.witness.pardon(member);
     }
 
     fn admit(&mut self, now: Now, out: &mut Vec<Effect>) {

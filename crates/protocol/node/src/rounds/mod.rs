@@ -293,6 +293,10 @@ impl Rounds {
         self.gossip.jumped(&agreement.view);
     }
 
+    pub fn pardon(&mut self, member: MemberId) {
+        self.gossip.pardon(member);
+    }
+
     fn timing(&self, scene: &Scene) -> Timing {
         let least = Tuning::round_trip_min(scene.agreement.roster().members.len());
         let (round_trip, link) =

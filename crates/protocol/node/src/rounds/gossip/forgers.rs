@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidewatch_fleet::{MemberId, MemberSet};
 
-/// Not for ever: it may have had a damaged disk, or have been taken back from its captor.
+/// Not for ever: it may have had a damaged disk.
 const DISTRUSTED_FOR: Duration = Duration::from_secs(3600);
 /// Its own events go unheard only briefly, since its vote may be needed. It is this long for each forger
 /// that is known, so that many cost no more checks than one.
@@ -53,6 +53,11 @@ impl Forgers {
             now < forger.caught_at
                 + if last_resorts.contains(peer) { PAROLE_AFTER } else { DISTRUSTED_FOR }
         });
+    }
+
+    /// For a member that has a new key.
+    pub fn pardon(&mut self, member: MemberId) {
+        self.0.remove(&member);
     }
 
     pub fn members(&self) -> MemberSet {

@@ -437,6 +437,10 @@ impl Gossip {
         }
     }
 
+    pub fn pardon(&mut self, member: MemberId) {
+        self.forgers.pardon(member);
+    }
+
     /// Those that are to be no feed, and are asked only for what nobody else gives.
     pub fn unreliable(&self) -> MemberSet {
         self.shunned.union(&self.forgers.members())
