@@ -31,6 +31,8 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [Sums along a grid](design/sums-along-a-grid.md)
 - [A slow path under all short cuts](design/the-slow-path.md)
 - [Singles: two stock signatures, and why they lost](design/singles.md)
+- [Stops go first](design/stops-go-first.md)
+- [Expiry across a stall](design/expiry-across-a-stall.md)
 - [Cargo in a storm](design/cargo-in-a-storm.md)
 - [What keeps a round rough](design/what-keeps-a-round-rough.md)
 - [Sums against half-aggregated Ed25519](design/against-half-aggregation.md)
@@ -257,6 +259,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [Figures from before 0.4.0](design/figures-before-0.4.0.md)
 - [No hangover](design/no-hangover.md)
 - [Real weather at 480](design/real-weather-at-480.md)
+- [Did forkers ever make two orders?](design/forkers-and-one-order.md)
 - [The baseline](design/baseline.md)
 - [Satellite links without netem](design/link-emulator.md)
 - [One link model, with weather](design/one-link-model-with-weather.md)

@@ -6,6 +6,15 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 
 ## Found in 0.4.0
 
+- [A NOT isolated report waited behind other nodes' backlogs](in-0.4.0/a-not-isolated-behind-a-backlog.md)
+- [After a restart with a backlog, every node thought that the fleet was stuck](in-0.4.0/a-restart-with-a-backlog-left-every-node-stuck.md)
+- [A release that only a minority cited before a stall was granted after its expiry](in-0.4.0/a-release-that-a-minority-cited-before-a-stall.md)
+- [A motion that lapsed in a power cut was granted](in-0.4.0/a-motion-that-lapsed-in-a-power-cut.md)
+- [Long after a reboot, a crash of the processes still counted as a reboot](in-0.4.0/a-crash-counted-as-an-old-reboot.md)
+- [A request had expired as it was made](in-0.4.0/a-request-that-had-expired-as-it-was-made.md)
+- [A node that had once jumped to a checkpoint refused the next jump for 60 rounds](in-0.4.0/a-node-that-had-jumped-would-not-jump-again.md)
+- [A platform that was taken back from a forger was distrusted under its new key](in-0.4.0/a-forgers-successor-was-distrusted.md)
+- [The lab could not tell a node that ended behind from a second order](in-0.4.0/the-lab-took-behind-for-two-orders.md)
 - [connectors-1, record-5, console-control-1: a NOT isolated that began and ended while a node was away never paged there](in-0.4.0/connectors-1-a-not-isolated-that-a-node-missed.md)
 - [connectors-2, operator-2: with a fast clock or a setting of the time, an old acknowledgement silenced the next NOT isolated](in-0.4.0/connectors-2-an-old-acknowledgement-and-a-wrong-clock.md)
 - [connectors-3, record-6: an acknowledgement covered a person or a report that its signer never saw](in-0.4.0/connectors-3-an-acknowledgement-covered-the-unseen.md)

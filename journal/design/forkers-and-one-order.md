@@ -7,7 +7,7 @@ The other two fail for any fleet that has not settled when the run ends: a node 
 
 ## The runs
 
-All are of release 0.4.0 (21741ac6), as real processes, on that seed. The fleet started on six cores of a crowded machine. From the first fork, `taskset`'s system call held all its nodes to one or two of them. A third of the nodes, less one, forked.
+All are of release 0.4.0 (21741ac6), as real processes, on that seed. The fleet started on six cores of a crowded machine. From the first fork, the kernel's CPU affinity held all its nodes to one or two of them. A third of the nodes, less one, forked.
 
 | Nodes | Cores | Share of a core that a node got | p99 to final | Settled | `one order`, as it was | Entries streamed by honest nodes | Their statuses | Positions with two entries or two hashes |
 |---|---|---|---|---|---|---|---|---|
