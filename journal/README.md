@@ -231,6 +231,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [Paging on short alarms, and saying when alarms may be missing](design/paging-on-short-alarms.md)
 - [Alarms reach a person](design/alarms-reach-a-person.md). Its matching by dates is *superseded* by the next entry.
 - [Alarms come from the order](design/alarms-come-from-the-order.md)
+- [The notifier delivers, or someone learns that it does not](design/the-notifier-delivers-or-says-so.md)
 
 ## Checking
 

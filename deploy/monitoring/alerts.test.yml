@@ -155,6 +155,17 @@ tests:
       - { expr: *pages, eval_time: 5m, exp_samples: [{ labels: "{}", value: 1 }] }
       - { expr: *pages, eval_time: 6m, exp_samples: [] }
 
+  - name: a notifier that is down for a minute is told of
+    interval: 1m
+    input_series:
+      - { series: 'tidewatch_notifiers_down{instance="restarted"}', values: 0 0 0 1 }
+      - { series: 'tidewatch_notifiers_down{instance="down"}', values: 0 1 1 1 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewatchNotifierDown", alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{instance="down"}', value: 1 }
+
   - name: a certificate is told of two weeks before its end
     interval: 1m
     input_series:

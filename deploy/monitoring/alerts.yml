@@ -119,6 +119,14 @@ groups:
           summary: "{{ $labels.instance }} has taken updates under a key that was retired long before."
           action: "`tidewatch status` names who vouched for them. Unless that was dark meanwhile, the key was stolen."
 
+      - alert: TidewatchNotifierDown
+        expr: tidewatch_notifiers_down > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "A notifier at {{ $labels.instance }} is down or can't deliver, so alarms may page nobody."
+          action: Have someone watch a console, and read `journalctl -u tidewatch-notify` there.
+
       - alert: TidewatchCertificateEnds
         expr: (tidewatch_certificate_end_timestamp_seconds > 0) - time() < 14 * 86400
         labels: { severity: warning }

@@ -64,6 +64,18 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [clients8-3: with the machine's authorities, a slow clock stopped every NOT isolated](in-0.4.0/clients8-3-the-machines-authorities-on-a-slow-clock.md)
 - [clients8-4: a command that could not print sent no NOT isolated and no stop](in-0.4.0/clients8-4-a-command-whose-log-is-full.md)
 - [clients8-13: nothing warned of the end of an intermediate certificate](in-0.4.0/clients8-13-an-intermediate-certificate-ends.md)
+- [connectors-5: a page that failed once went behind every other post](in-0.4.0/connectors-5-a-failed-page-went-last.md)
+- [connectors-6: through Alertmanager, a second NOT isolated paged ten minutes late](in-0.4.0/connectors-6-a-second-page-through-alertmanager.md)
+- [connectors-7: some alerts in Alertmanager fired for a year](in-0.4.0/connectors-7-alerts-that-never-ended.md)
+- [outside7-2: a notifier on an unset clock paged nobody](in-0.4.0/outside7-2-a-notifier-on-a-wrong-clock.md)
+- [outside7-3: nobody was told that a notifier was blind](in-0.4.0/outside7-3-nobody-heard-of-a-blind-notifier.md)
+- [outside7-4: the notifier ignored Retry-After, and sent in bursts](in-0.4.0/outside7-4-the-notifier-ignored-rate-limits.md)
+- [outside7-5: HTTPS_PROXY captured a plain HTTP webhook](in-0.4.0/outside7-5-a-proxy-for-another-scheme.md)
+- [outside7-6: a notifier that could not deliver looked sound until the first alarm](in-0.4.0/outside7-6-a-notifier-failed-at-the-first-alarm.md)
+- [leads7-14, C7, console-control-5: a bridge that never came back, or a failed disk, was no concern](in-0.4.0/leads7-14-no-concern-for-a-lost-bridge-or-disk.md)
+- [guards-6: a telemetry client could stop a node from asking for health reports](in-0.4.0/guards-6-a-client-stopped-the-health-reports.md)
+- [week7-8: nobody ashore was warned of the end of a vessel's certificate](in-0.4.0/week7-8-a-vessels-certificate-ends-unseen.md)
+- [B28: a node with interests had a concern a whole period late](in-0.4.0/B28-a-concern-came-a-period-late.md)
 
 ## Found in 0.3.0
 

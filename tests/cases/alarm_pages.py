@@ -8,12 +8,15 @@ Ada is on T042, and her vessel is v001. The control room's node is p003.
 import http.client
 import http.server
 import json
+import re
 import shutil
 import signal
 import sys
+import textwrap
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import bridges
 import edges
@@ -22,6 +25,7 @@ from edges import Unplayable, until, within
 from people import enact, keys
 
 CASES = {}
+GUIDE = Path(__file__).resolve().parents[2] / "docs/how-to/alarms.md"
 ROOM = "p003"
 REPEAT_S = 3
 SUMMARY = "T042 is NOT ISOLATED. People: ada. Crew: C3. Vessel: v001."
@@ -321,7 +325,7 @@ def notify_refuses_a_wrong_url_a_wrong_token_and_a_wrong_pace(site):
     url = f"http://{site.block}.205:9/"
     lines = {
         "http:// or https://": ["--webhook", "pager.example"],
-        "no such token": ["--webhook", url, "--token", "tw_wrong"],
+        "no such token": ["--webhook", url, "--token", "tw_wrong", "--test"],
         "1..=3600": ["--webhook", url, "--repeat", 0],
         "one line": ["--webhook", url, "--authorization", "a\nb"],
     }
@@ -367,15 +371,14 @@ def storm_of_three_hundred_alarms_is_posted_whole_and_acknowledged_by_one_comman
 
 
 class Alertmanager:
-    """Debian's, with the route of docs/how-to/alarms.md and a quicker pace. It pages its own webhook."""
+    """Debian's, with the very route of the guide. It pages its own webhook. An alert with no end lasts five seconds."""
 
     def __init__(self, site):
         self.site, self.pager, self.at = site, Receiver(site), (f"{site.block}.206", 9093)
-        pages = {"receiver": "pager", "matchers": ['severity="critical"'], "group_by": ["id"]}
-        route = {"receiver": "nobody", "group_wait": "0s", "group_interval": "1s", "routes": [pages]}
+        route = textwrap.dedent(re.search(r"```yaml\n(.*?)```", GUIDE.read_text(), re.DOTALL)[1])
         receivers = [{"name": "nobody"}, {"name": "pager", "webhook_configs": [{"url": self.pager.url}]}]
-        settings = {"global": {"resolve_timeout": "5s"}, "route": route, "receivers": receivers}
-        (site.dir / "alertmanager.yml").write_text(json.dumps(settings))
+        settings = f"{route}\nglobal: {{resolve_timeout: 5s}}\nreceivers: {json.dumps(receivers)}\n"
+        (site.dir / "alertmanager.yml").write_text(settings)
         self.url = "http://{}:{}/api/v2/alerts".format(*self.at)
         self.start()
 
@@ -387,10 +390,13 @@ class Alertmanager:
         self.site.spawn("alertmanager", ["prometheus-alertmanager", *flags, listen], {"NO_PROXY": "*"})
         until("Alertmanager", lambda: self.firing() is not None)
 
-    def firing(self):
+    def alerts(self):
         connection = http.client.HTTPConnection(*self.at, timeout=10)
         connection.request("GET", "/api/v2/alerts")
-        return sorted(it["labels"]["alertname"] for it in json.load(connection.getresponse()))
+        return json.load(connection.getresponse())
+
+    def firing(self):
+        return sorted(it["labels"]["alertname"] for it in self.alerts())
 
     def pages(self):
         return [json.loads(it) for it in self.pager.bodies]

@@ -295,7 +295,8 @@ def each_members_health_is_shown_with_its_age_once_someone_asks(site):
     for line in 'reachable{member="p002"} 0', 'bridges_down{member="p002"} 1', f'release="{release}"':
         phone.check(f"expected {line} in {text}", lambda it=line: it in text, limit=1)
 
-    # Its bridge is forgotten at its start, so the concern ends.
+    # Its bridge is retired as the guide says, so the concern ends.
+    (site.folder / "p002/companions.json").unlink()
     site.start("p002")
     phone.check("expected a new report", lambda: "scada" not in phone.text("#members"), "#members", 90)
 

@@ -117,6 +117,9 @@ pub struct Acknowledged {
 pub struct AlarmsState {
     /// The node's name.
     pub node: String,
+    /// The start of `first_fleet` in `/v1/status`, which no refounding changes. Empty before 0.5.0.
+    #[serde(default)]
+    pub fleet: String,
     /// Every alarm that stands has been sent.
     pub current: bool,
 }

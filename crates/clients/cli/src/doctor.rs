@@ -16,7 +16,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use tidewatch_api_types;
+use tidewatch_api_types::CERTIFICATE_NOTICE;
 use tidewatch_fleet::{Genesis, Rules, Timestamp};
 use tidewatch_host::clock;
 use tidewatch_host::cryptography;
@@ -33,14 +33,13 @@ use ureq::tls::TlsConfig;
 
 use super::print;
 
-/// The shipped alert rules have these five limits too.
+/// The shipped alert rules have these limits too.
 const FREE_BYTES_MIN: u64 = 1 << 30;
 const CLOCK_LEAD_MAX_S: f64 = 60.;
 const CLOCK_LAG_MAX_S: f64 = 10.;
 /// Far more than the worst weather, or a roll call, takes.
 const ROUND_AGE_MAX_S: f64 = 60.;
 const MARGIN_SHARE_MIN: f64 = 0.05;
-const CERTIFICATE_NOTICE: Duration = Duration::from_secs(14 * 86_400);
 
 /// A round waits for a flush, so a slower disk keeps this node's votes from counting.
 const FLUSH_MAX_S: f64 = 0.5;
@@ -147,6 +146,7 @@ fn running_node(folder: &Folder, config: &Config) -> Findings {
                 ("clock", clock_against_fleet(&metrics)),
             ];
             findings.extend(old_certificate(&metrics, folder, config).map(|it| ("tls", it)));
+            findings.extend(notifiers(&metrics).err().map(|it| ("paging", Err(it))));
             return findings;
         }
         Ok(_) => Err(anyhow!(
@@ -183,6 +183,14 @@ fn use_of_keys(metrics: &Metrics) -> Result<Finding> {
                 .into(),
         ),
     })
+}
+
+fn notifiers(metrics: &Metrics) -> Result<()> {
+    ensure!(
+        metrics.get("notifiers_down") == 0.,
+        "a notifier is down, or can't deliver, so ALARMS MAY PAGE NOBODY. Read `journalctl -u tidewatch-notify`"
+    );
+    Ok(())
 }
 
 /// A node reads its certificate only as it starts.

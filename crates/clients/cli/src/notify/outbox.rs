@@ -1,4 +1,4 @@
-//! What is still to be posted, and when.
+//! What is still to be posted. [`Turns`] says when.
 //!
 //! An alarm is posted when it is raised, acknowledged or ended, and again while it needs an acknowledgement. Only
 //! the node ends an alarm. While the node is lost or unsure, its last list stands and is repeated.
@@ -6,16 +6,26 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tidewatch_api_types::{AlarmsState, RaisedAlarm, Time};
+use tidewatch_api_types::{AlarmKind, AlarmsState, RaisedAlarm, Time};
+
+use super::turns::{Failures, Gravity, Outcome, Turns, Waiting};
 
 /// Longer than a restart of the node, with the time that it then needs to tell who is silent.
 const BLIND_AFTER: Duration = Duration::from_secs(60);
+/// While the receiver is down, an alarm may change without end.
+const FORMER_MAX: usize = 64;
+
+/// Both are empty until the node has first answered.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub struct Origin {
+    pub node: String,
+    pub fleet: String,
+}
 
 /// One post.
 #[derive(Debug, Clone, PartialEq)]
 pub struct Notice {
-    /// Empty until the node has first answered.
-    pub node: String,
+    pub origin: Origin,
     pub about: About,
 }
 
@@ -24,47 +34,61 @@ pub enum About {
     Alarm {
         alarm: Box<RaisedAlarm>,
         event: &'static str,
+        /// Its earlier pages that the receiver may still hold.
+        former: Vec<RaisedAlarm>,
     },
     /// Whether the node has been lost or unsure for long, so that alarms may be missing.
     Blind(bool),
+    Test,
+}
+
+/// Tells one page of an alarm from the next, which a new report, person or crew causes.
+pub fn page_of(alarm: &RaisedAlarm) -> (Time, usize) {
+    (alarm.raised_at, alarm.people.len() + alarm.crews.len())
 }
 
 pub struct Outbox {
     repeat: Duration,
     /// The receiver loses what it was told when it restarts, and shows nobody a repeat. So it is told everything.
     receiver_forgets: bool,
-    node: String,
+    origin: Origin,
     alarms: BTreeMap<String, Entry>,
     is_connected: bool,
     unsure_since: Option<Instant>,
     told_blind: Option<(bool, Instant)>,
+    /// A post that failed may still have arrived, and so must be taken back.
+    blind_failures: Option<Failures>,
+    sighted_at: Instant,
+    turns: Turns,
 }
 
 struct Entry {
     alarm: RaisedAlarm,
     /// The node has sent it since the last lost connection.
     is_listed: bool,
+    changed_at: Instant,
     told: Option<(Stage, Instant)>,
-    /// So that a post which the receiver refuses holds up no other.
-    tried_at: Option<Instant>,
+    /// The page that was last delivered, and those that were tried since.
+    sent: Vec<RaisedAlarm>,
+    failures: Option<Failures>,
 }
 
 /// A change of any of these is news.
 #[derive(Clone, Copy, PartialEq)]
 struct Stage {
-    raised_at: Time,
+    page: (Time, usize),
     has_ended: bool,
+    pages: bool,
     is_acknowledged: bool,
-    people: usize,
 }
 
 impl Stage {
     fn of(alarm: &RaisedAlarm) -> Stage {
         Stage {
-            raised_at: alarm.raised_at,
+            page: page_of(alarm),
             has_ended: alarm.ended_at.is_some(),
+            pages: alarm.needs_acknowledgement,
             is_acknowledged: alarm.acknowledged.is_some(),
-            people: alarm.people.len(),
         }
     }
 }
@@ -72,49 +96,94 @@ impl Stage {
 impl Entry {
     fn event(&self) -> &'static str {
         let stage = Stage::of(&self.alarm);
-        match self.told.map(|it| it.0).filter(|told| told.raised_at == stage.raised_at) {
-            None if self.alarm.needs_acknowledgement => "raised",
+        match self.told.map(|it| it.0).filter(|told| told.page.0 == stage.page.0) {
+            told if stage.pages && told.is_none_or(|it| !it.pages) => "raised",
             told if stage.has_ended && told.is_none_or(|it| !it.has_ended) => "ended",
-            told if stage.is_acknowledged && told.is_none_or(|it| !it.is_acknowledged) => {
-                "acknowledged"
-            }
+            told if !stage.pages && told.is_none_or(|it| it.pages) => "acknowledged",
+            Some(told) if stage.is_acknowledged && !told.is_acknowledged => "acknowledged",
             _ => "repeated",
         }
     }
+
+    /// How grave its next post is, and from when.
+    fn next(&self, repeat: Duration, receiver_forgets: bool) -> Option<(Gravity, Instant)> {
+        let (stage, kind) = (Stage::of(&self.alarm), self.alarm.kind);
+        let was_paged = self.told.is_some_and(|(told, _)| told.pages && told.page == stage.page);
+        let gravity = match self.told {
+            Some((told, at)) if told == stage => {
+                let gravity = if stage.pages { Gravity::Repeat(kind) } else { Gravity::Refresh };
+                return (stage.pages || receiver_forgets).then_some((gravity, at + repeat));
+            }
+            _ if !stage.pages || was_paged => Gravity::Relief,
+            _ if kind == AlarmKind::NotIsolated => Gravity::NotIsolated,
+            _ => Gravity::Page(kind),
+        };
+        Some((gravity, self.changed_at))
+    }
+
+    fn change(&mut self, now: Instant, alarm: RaisedAlarm) {
+        if Stage::of(&alarm) != Stage::of(&self.alarm) {
+            self.changed_at = now;
+        }
+        self.alarm = alarm;
+    }
+
+    fn send(&mut self) -> About {
+        self.sent.retain(|it| page_of(it) != page_of(&self.alarm));
+        self.sent.truncate(FORMER_MAX);
+        let former = self.sent.clone();
+        self.sent.push(self.alarm.clone());
+        About::Alarm { alarm: self.alarm.clone().into(), event: self.event(), former }
+    }
 }
+
+/// An alarm's id, or else whether the node is blind.
+type Subject<'a> = Result<&'a String, bool>;
 
 impl Outbox {
     pub fn new(now: Instant, repeat: Duration, receiver_forgets: bool) -> Outbox {
         Outbox {
             repeat,
             receiver_forgets,
-            node: String::new(),
+            origin: Origin::default(),
             alarms: BTreeMap::new(),
             is_connected: true,
             unsure_since: Some(now),
             told_blind: None,
+            blind_failures: None,
+            sighted_at: now,
+            // A receiver that keeps the alarms' states paces its own pages.
+            turns: Turns::new(!receiver_forgets),
         }
     }
 
-    pub fn hear(&mut self, alarm: RaisedAlarm) {
+    pub fn hear(&mut self, now: Instant, alarm: RaisedAlarm) {
         match self.alarms.get_mut(&alarm.id) {
-            Some(entry) => (entry.alarm, entry.is_listed) = (alarm, true),
+            Some(entry) => {
+                entry.is_listed = true;
+                entry.change(now, alarm);
+            }
             // An earlier start has told of it.
             None if alarm.is_closed() && !self.receiver_forgets => {}
             None => {
-                let entry = Entry { alarm, is_listed: true, told: None, tried_at: None };
+                let (told, sent, failures) = Default::default();
+                let entry = Entry { alarm, is_listed: true, changed_at: now, told, sent, failures };
                 self.alarms.insert(entry.alarm.id.clone(), entry);
             }
         }
     }
 
-    pub fn hear_state(&mut self, now: Instant, AlarmsState { node, current }: AlarmsState) {
-        (self.node, self.is_connected) = (node, true);
+    pub fn hear_state(&mut self, now: Instant, AlarmsState { node, fleet, current }: AlarmsState) {
+        (self.origin, self.is_connected) = (Origin { node, fleet }, true);
+        if current && self.unsure_since.is_some() {
+            self.sighted_at = now;
+        }
         self.unsure_since = (!current).then(|| self.unsure_since.unwrap_or(now));
         // A node that has lost its disk raises again only what stands, and the rest can't be acknowledged there.
-        for Entry { alarm, .. } in self.alarms.values_mut().filter(|it| current && !it.is_listed) {
-            alarm.ended_at.get_or_insert_with(|| Time(jiff::Timestamp::now()));
-            alarm.needs_acknowledgement = false;
+        for entry in self.alarms.values_mut().filter(|it| current && !it.is_listed) {
+            let ended_at = entry.alarm.ended_at.or_else(|| Some(Time(jiff::Timestamp::now())));
+            let alarm = entry.alarm.clone();
+            entry.change(now, RaisedAlarm { ended_at, needs_acknowledgement: false, ..alarm });
         }
     }
 
@@ -125,40 +194,75 @@ impl Outbox {
         std::mem::take(&mut self.is_connected)
     }
 
-    /// News comes before repeats, and the gravest kind first.
-    pub fn next(&mut self, now: Instant) -> Option<Notice> {
-        let is_blind = self.unsure_since.is_some_and(|since| now >= since + BLIND_AFTER);
-        let is_blindness_due = match self.told_blind {
-            Some((told, at)) => {
-                told != is_blind || is_blind && self.receiver_forgets && now >= at + self.repeat
-            }
-            // An earlier start may have left the receiver with that warning.
-            None => is_blind || self.receiver_forgets && self.unsure_since.is_none(),
-        };
-        let is_repeat = |it: &Entry| it.told.is_some_and(|(told, _)| told == Stage::of(&it.alarm));
-        let is_due = |it: &&mut Entry| {
-            let is_repeated = it.alarm.needs_acknowledgement || self.receiver_forgets;
-            !is_repeat(it) || is_repeated && it.told.is_some_and(|(_, at)| now >= at + self.repeat)
-        };
-        let due = self.alarms.values_mut().filter(|_| !self.node.is_empty()).filter(is_due);
-        let about = match due.min_by_key(|it| (it.tried_at, is_repeat(it), it.alarm.kind)) {
-            Some(entry) if !is_blindness_due || entry.tried_at.is_none() && !is_repeat(entry) => {
-                entry.tried_at = Some(now);
-                About::Alarm { alarm: entry.alarm.clone().into(), event: entry.event() }
-            }
-            _ => is_blindness_due.then_some(About::Blind(is_blind))?,
-        };
-        Some(Notice { node: self.node.clone(), about })
+    /// Every alarm that is open, if the node is sure of that.
+    pub fn whole_list(&self) -> Option<(&Origin, impl Iterator<Item = &RaisedAlarm>)> {
+        let alarms = self.alarms.values().map(|it| &it.alarm);
+        self.unsure_since.is_none().then_some((&self.origin, alarms))
     }
 
-    pub fn delivered(&mut self, now: Instant, notice: &Notice) {
+    /// Since when the receiver has not taken some post that is still to be made.
+    pub fn failing_since(&self, now: Instant) -> Option<Instant> {
+        self.waiting(now).filter_map(|it| Some(it.failures?.first)).min()
+    }
+
+    fn blindness(&self, now: Instant) -> Option<Waiting<Subject<'_>>> {
+        let blind_at = self.unsure_since.map(|it| it + BLIND_AFTER).filter(|&at| at <= now);
+        let (is_blind, failures) = (blind_at.is_some(), self.blind_failures);
+        let (gravity, from) = match (blind_at, self.told_blind) {
+            (Some(_), Some((true, at))) if self.receiver_forgets => {
+                (Gravity::Refresh, at + self.repeat)
+            }
+            (Some(_), Some((true, _))) if failures.is_none() => return None,
+            (Some(at), _) => (Gravity::Blindness, at),
+            (None, _) if self.unsure_since.is_some() => return None,
+            (None, Some((true, _))) => (Gravity::Relief, self.sighted_at),
+            // An earlier start may have left the receiver with that warning, and so may a post that failed.
+            (None, told) if self.receiver_forgets && (told.is_none() || failures.is_some()) => {
+                (Gravity::Relief, self.sighted_at)
+            }
+            (None, _) => return None,
+        };
+        Some(Waiting { post: Err(is_blind), gravity, from, failures })
+    }
+
+    fn waiting(&self, now: Instant) -> impl Iterator<Item = Waiting<Subject<'_>>> {
+        let alarms = self.alarms.iter().filter(|_| !self.origin.node.is_empty());
+        let alarms = alarms.filter_map(|(id, entry)| {
+            let (gravity, from) = entry.next(self.repeat, self.receiver_forgets)?;
+            Some(Waiting { post: Ok(id), gravity, from, failures: entry.failures })
+        });
+        alarms.chain(self.blindness(now))
+    }
+
+    pub fn next(&mut self, now: Instant) -> Option<Notice> {
+        let mut turns = std::mem::take(&mut self.turns);
+        let chosen = turns.choose(now, self.waiting(now).collect()).map(|it| it.cloned());
+        self.turns = turns;
+        let about = match chosen? {
+            Ok(id) => self.alarms.get_mut(&id)?.send(),
+            Err(is_blind) => About::Blind(is_blind),
+        };
+        Some(Notice { origin: self.origin.clone(), about })
+    }
+
+    pub fn end(&mut self, now: Instant, notice: &Notice, outcome: Outcome) {
+        self.turns.end(now, outcome);
+        let is_delivered = outcome == Outcome::Delivered;
         match &notice.about {
-            About::Blind(is_blind) => self.told_blind = Some((*is_blind, now)),
+            About::Test => {}
+            About::Blind(is_blind) => {
+                self.blind_failures = Failures::after(self.blind_failures, now, outcome);
+                self.told_blind = is_delivered.then_some((*is_blind, now)).or(self.told_blind);
+            }
             About::Alarm { alarm, .. } => {
                 let Some(entry) = self.alarms.get_mut(&alarm.id) else { return };
-                (entry.told, entry.tried_at) = (Some((Stage::of(alarm), now)), None);
-                if alarm.is_closed() && entry.alarm == **alarm {
-                    self.alarms.remove(&alarm.id);
+                entry.failures = Failures::after(entry.failures, now, outcome);
+                if is_delivered {
+                    entry.told = Some((Stage::of(alarm), now));
+                    entry.sent = vec![(**alarm).clone()];
+                    if alarm.is_closed() && entry.alarm == **alarm {
+                        self.alarms.remove(&alarm.id);
+                    }
                 }
             }
         }
@@ -166,97 +270,4 @@ impl Outbox {
 }
 
 #[cfg(test)]
-mod tests {
-    use tidewatch_api_types::{Acknowledged, AlarmKind};
-    use tidewatch_fleet::Timestamp;
-
-    use super::*;
-
-    struct Rig(Outbox, Instant);
-
-    fn alarm(id: &str) -> RaisedAlarm {
-        RaisedAlarm {
-            id: id.into(),
-            kind: AlarmKind::NotIsolated,
-            turbine: "T042".into(),
-            crews: Vec::new(),
-            people: Vec::new(),
-            vessels: Vec::new(),
-            summary: String::new(),
-            detail: String::new(),
-            raised_at: Timestamp(1).into(),
-            ended_at: None,
-            acknowledged: None,
-            needs_acknowledgement: true,
-        }
-    }
-
-    impl Rig {
-        fn with(alarms: &[&str]) -> Rig {
-            let now = Instant::now();
-            let mut rig = Rig(Outbox::new(now, Duration::from_secs(100), false), now);
-            alarms.iter().for_each(|id| rig.0.hear(alarm(id)));
-            rig.state(true);
-            rig
-        }
-
-        fn state(&mut self, current: bool) -> &mut Rig {
-            self.0.hear_state(self.1, AlarmsState { node: "shore".into(), current });
-            self
-        }
-
-        /// The events of all that is due after so many seconds.
-        fn posts(&mut self, seconds: u64) -> Vec<&'static str> {
-            self.1 += Duration::from_secs(seconds);
-            let post = || {
-                let notice = self.0.next(self.1)?;
-                self.0.delivered(self.1, &notice);
-                Some(notice.event())
-            };
-            std::iter::from_fn(post).collect()
-        }
-    }
-
-    #[test]
-    fn an_alarm_is_repeated_until_it_is_acknowledged() {
-        let mut rig = Rig::with(&["a"]);
-        assert_eq!(
-            [rig.posts(0), rig.posts(99), rig.posts(1)],
-            [vec!["raised"], vec![], vec!["repeated"]]
-        );
-        let acknowledged =
-            Acknowledged { by: "cat".into(), at: Timestamp(2).into(), node: "p001".into() };
-        let seen = RaisedAlarm {
-            acknowledged: Some(acknowledged),
-            needs_acknowledgement: false,
-            ..alarm("a")
-        };
-        rig.0.hear(seen.clone());
-        assert_eq!([rig.posts(0), rig.posts(1000)], [vec!["acknowledged"], vec![]]);
-        rig.0.hear(RaisedAlarm { ended_at: Some(Timestamp(3).into()), ..seen });
-        assert_eq!([rig.posts(0), rig.posts(1000)], [vec!["ended"], vec![]]);
-    }
-
-    #[test]
-    fn an_alarm_goes_on_while_the_node_is_lost_and_until_it_is_sure_again() {
-        let mut rig = Rig::with(&["a"]);
-        rig.posts(0);
-        rig.0.lose_node(rig.1);
-        assert_eq!(
-            [rig.posts(59), rig.posts(1), rig.posts(40)],
-            [vec![], vec!["blind"], vec!["repeated"]]
-        );
-        assert_eq!(rig.state(false).posts(100), ["repeated"]);
-        assert_eq!(rig.state(true).posts(0), ["ended", "sighted"]);
-    }
-
-    #[test]
-    fn a_post_that_the_receiver_refuses_holds_up_no_other() {
-        let Rig(mut outbox, now) = Rig::with(&["a", "b"]);
-        let refused = outbox.next(now).unwrap();
-        let taken = outbox.next(now).unwrap();
-        assert_ne!(refused, taken);
-        outbox.delivered(now, &taken);
-        assert_eq!(outbox.next(now), Some(refused));
-    }
-}
+mod tests;

@@ -12,6 +12,7 @@ use futures_util::{Stream, StreamExt, stream};
 use serde::Serialize;
 use tidewatch_alarms::Annunciator;
 use tidewatch_api_types::record::name;
+use tidewatch_api_types::text::short;
 use tidewatch_api_types::{AlarmsState, DeclarationDraft, HEARTBEAT, RaisedAlarm};
 use tidewatch_ledger::Says;
 use tokio::sync::watch;
@@ -66,14 +67,18 @@ impl Follower {
     async fn next(&mut self) -> Result<Vec<Event>, Problem> {
         let _ = timeout(HEARTBEAT, self.changes.changed()).await;
         authenticate(&self.api.tokens, &self.headers).await?;
-        let node = self.api.node.with(|node, _, _| name(node.latest_roster(), node.me())).await?;
+        let whose = self.api.node.with(|node, _, _| {
+            (name(node.latest_roster(), node.me()), short(node.ledger().first_fleet()))
+        });
+        let (node, fleet) = whose.await?;
         let annunciator = self.changes.borrow_and_update();
         let news = annunciator.raised().filter(|it| self.sent.get(&it.id) != Some(it));
         let mut news = Vec::from_iter(news);
         // A NOT isolated must not wait behind the long lists of many stops.
         news.sort_by_key(|it| it.kind);
         let mut events = Vec::from_iter(news.into_iter().map(|it| event("alarm", it)));
-        events.push(event("state", &AlarmsState { node, current: annunciator.is_current() }));
+        events
+            .push(event("state", &AlarmsState { node, fleet, current: annunciator.is_current() }));
         self.sent = annunciator.raised().map(|it| (it.id.clone(), it.clone())).collect();
         Ok(events)
     }

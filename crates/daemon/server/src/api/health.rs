@@ -3,8 +3,9 @@
 //! Vessels only dial out, so nothing ashore can scrape them. A node's report goes to every member, though, and most
 //! fleets pay by the gigabyte. So nodes report only while someone looks: a read asks the fleet to, for a week. They then
 //! report each hour, and within a minute of a change that matters. Nothing that is decided depends on a report.
+//!
+//! A node whose disk has failed can't write a report. So the reader adds concerns of its own, for a member that is silent.
 
-use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -16,12 +17,13 @@ use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tidewatch_api_types::{FleetHealth, HealthReport, Listening, MemberHealth, Uplink};
+use tidewatch_api_types::{FleetHealth, HealthReport, MemberHealth, Uplink};
 use tidewatch_fleet::Timestamp;
 use tidewatch_host::release;
 use tidewatch_observed::{Action, Content, Update, Value, View};
 use tokio::time::{Instant, sleep};
 
+use super::companions::Kind;
 use super::extract::{Json, Query};
 use super::freshness::{Staleness, Tense};
 use super::observed::aside;
@@ -30,41 +32,39 @@ use super::{Api, Link, Problem};
 use crate::runtime::Sender;
 
 /// After the node's name. It is not urgent, so a node with interests takes it on its period.
-pub(super) const REPORT: &str = "$health";
-/// Until when reports are wanted, in milliseconds. Any member may write or delete it.
+const REPORT: &str = "$health";
+/// A copy of the report at which the concerns last changed. Its name makes it urgent, so every node takes it live.
+const URGENT_REPORT: &str = "$health-alarms";
+/// Until when reports are wanted, in milliseconds. Any member may write it, and a client may delete it.
 const WANTED: &str = "fleet/$health-wanted";
 const WANTED_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 const REPORT_EVERY: Duration = Duration::from_secs(3600);
 /// So a bridge that flaps costs no more than this. It also spaces a node's requests.
 const WRITES_APART: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_secs(10);
-/// A bridge reports each second.
-const BRIDGE_SILENT_AFTER: Duration = Duration::from_secs(10);
-const BRIDGES_MAX: usize = 256;
-const BRIDGES_NAMED_MAX: usize = 8;
+const NAMED_MAX: usize = 8;
 
 #[derive(Default)]
 pub struct Health {
-    /// When each last reported, and whether it had a connection for all its turbines.
-    bridges: Mutex<BTreeMap<String, (Instant, bool)>>,
     /// When this node last asked the fleet to report.
     asked: Mutex<Option<Instant>>,
 }
 
 impl Health {
-    pub fn note_bridge(&self, told: &Listening) {
-        let mut bridges = self.bridges.lock().expect("no holder panics");
-        if bridges.len() < BRIDGES_MAX || bridges.contains_key(&told.bridge) {
-            let is_connected = told.turbines.iter().all(|it| it.connection.is_some());
-            bridges.insert(told.bridge.clone(), (Instant::now(), is_connected));
-        }
-    }
-
     fn may_ask(&self) -> bool {
         let mut asked = self.asked.lock().expect("no holder panics");
         let is_due = asked.is_none_or(|it| it.elapsed() >= WRITES_APART);
         *asked = if is_due { Some(Instant::now()) } else { *asked };
         is_due
+    }
+}
+
+/// Whether a client's update would forge a report, or keep the node from asking for reports.
+pub(super) fn is_reserved(Update { key, action }: &Update) -> bool {
+    match key.split_once('/') {
+        Some(("fleet", _)) => key == WANTED && !matches!(action, Action::Delete),
+        Some((_, path)) => [REPORT, URGENT_REPORT].contains(&path),
+        None => false,
     }
 }
 
@@ -78,10 +78,20 @@ fn wanted_until(view: &View) -> Option<Timestamp> {
     millis.try_into().ok().map(Timestamp)
 }
 
-async fn write(api: &Api, key: String, value: Value) -> Result<(), Problem> {
+async fn write(api: &Api, updates: Vec<Update>) -> Result<(), Problem> {
     let sender = Sender { token: REPORT.into(), key: None, ticket: None };
-    let batch = || Ok::<_, Problem>((vec![Update { key, action: Action::Set(value) }], None));
-    api.node.telemetry().write(sender, batch).await.map(drop)
+    api.node.telemetry().write(sender, || Ok::<_, Problem>((updates, None))).await.map(drop)
+}
+
+async fn ask_for_reports(api: Api, until: Timestamp) {
+    let update = |action| vec![Update { key: WANTED.into(), action }];
+    let ask = || write(&api, update(Action::Set(Value::Int(until.0 as i64))));
+    // An earlier release let a client make the key a counter or a set.
+    if ask().await.is_err()
+        && let Err(why) = write(&api, update(Action::Delete)).await.and(ask().await)
+    {
+        tracing::warn!("can't ask the fleet for reports of its health: {why}");
+    }
 }
 
 fn own_report(
@@ -92,10 +102,8 @@ fn own_report(
     let uplinks = |is: fn(&&Uplink) -> bool| {
         paths.uplinks.iter().filter(is).map(|it| it.name.clone()).collect()
     };
-    let bridges = api.health.bridges.lock().expect("no holder panics");
-    let down = bridges
-        .iter()
-        .filter(|(_, (at, is_connected))| !is_connected || at.elapsed() > BRIDGE_SILENT_AFTER);
+    let (bridges, bridges_down) = api.companions.of(Kind::Bridge);
+    let (_, notifiers_down) = api.companions.of(Kind::Notifier);
     let (disk_free_bytes, disk_size_bytes) = api.history.disk_bytes().unzip();
     HealthReport {
         time: time.into(),
@@ -108,8 +116,11 @@ fn own_report(
         uplinks: uplinks(|it| it.in_use),
         uplinks_down: uplinks(|it| it.works == Some(false)),
         down_kbit: Link::from(&status.link).down.capacity_kbit,
-        bridges: bridges.len(),
-        bridges_down: down.take(BRIDGES_NAMED_MAX).map(|it| it.0.clone()).collect(),
+        bridges,
+        bridges_down: bridges_down.into_iter().take(NAMED_MAX).collect(),
+        notifiers_down: notifiers_down.into_iter().take(NAMED_MAX).collect(),
+        certificate_end: api.certificate_end.map(Into::into),
+        has_twin: api.node.telemetry().glance().progress.has_twin,
     }
 }
 
@@ -119,8 +130,8 @@ pub(super) async fn report(api: Api) -> Result<(), Problem> {
     loop {
         sleep(LOOK_EVERY).await;
         let glance = api.node.telemetry().glance();
-        let view = glance.view.filter(|_| glance.progress.has_caught_up);
-        let Some(until) = view.and_then(|it| wanted_until(&it)) else { continue };
+        let Some(view) = glance.view.filter(|_| glance.progress.has_caught_up) else { continue };
+        let Some(until) = wanted_until(&view) else { continue };
         let time = api.node.with(|node, now, _| node.time_reached(now)).await?;
         let vitals = vitals(&api).await?;
         let report = own_report(&api, &vitals, time);
@@ -130,10 +141,15 @@ pub(super) async fn report(api: Api) -> Result<(), Problem> {
         });
         if is_due && time < until && vitals.status.has_been_live {
             let text = serde_json::to_string(&report).map_err(Problem::invalid)?;
-            if write(&api, format!("{}/{REPORT}", vitals.status.name), Value::Text(text))
-                .await
-                .is_ok()
-            {
+            let name = &vitals.status.name;
+            let urgent = report_at(&view, name, URGENT_REPORT, time);
+            let is_news = urgent.is_none_or(|it| it.concerns() != concerns);
+            let updates =
+                [REPORT].into_iter().chain(is_news.then_some(URGENT_REPORT)).map(|path| Update {
+                    key: format!("{name}/{path}"),
+                    action: Action::Set(Value::Text(text.clone())),
+                });
+            if write(&api, updates.collect()).await.is_ok() {
                 last = Some((Instant::now(), concerns));
             }
         }
@@ -141,8 +157,8 @@ pub(super) async fn report(api: Api) -> Result<(), Problem> {
 }
 
 /// Any member can write anything as its report. One that can't be read, or is dated ahead, counts as none.
-fn report_of(view: &View, member: &str, now: Timestamp) -> Option<HealthReport> {
-    let Value::Text(text) = register(view, &format!("{member}/{REPORT}"))? else { return None };
+fn report_at(view: &View, member: &str, path: &str, now: Timestamp) -> Option<HealthReport> {
+    let Value::Text(text) = register(view, &format!("{member}/{path}"))? else { return None };
     let is_a_release = |it: &str| {
         it.len() <= 32 && it.bytes().all(|c| c.is_ascii_alphanumeric() || b".+-".contains(&c))
     };
@@ -150,11 +166,45 @@ fn report_of(view: &View, member: &str, now: Timestamp) -> Option<HealthReport> 
     report.filter(|it| is_a_release(&it.release) && it.time <= now.after(REPORT_EVERY).into())
 }
 
+fn report_of(view: &View, member: &str, now: Timestamp) -> Option<HealthReport> {
+    let both =
+        [URGENT_REPORT, REPORT].into_iter().filter_map(|it| report_at(view, member, it, now));
+    both.max_by_key(|it| Timestamp::from(it.time))
+}
+
+/// How this node hears a member.
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    Reached,
+    LinkedOnly,
+    LostPlatform,
+    /// Vessels come and go. One that is dark with a crew out raises an alarm.
+    LostVessel,
+}
+
+fn readers_concern(reach: Reach, report_age: Option<Duration>) -> Option<&'static str> {
+    match (reach, report_age) {
+        (Reach::LinkedOnly, _) => Some("is linked but does not vote: its disk may have failed"),
+        (Reach::LostPlatform, _) => Some("is silent: check its link, power and disk"),
+        (_, None) => Some("has not reported"),
+        (Reach::Reached, Some(age)) if age > 2 * REPORT_EVERY => Some("its report is overdue"),
+        _ => None,
+    }
+}
+
 async fn gather(api: &Api, staleness: Staleness) -> Result<FleetHealth, Problem> {
     let look = api.read(Tense::Past, staleness, |node, status, now| {
-        let members = node.ledger().roster().all_active();
         let (in_reach, me) = (node.in_reach(now), node.me());
-        let members = members.map(|(id, it)| (it.name.clone(), id == me || in_reach.contains(id)));
+        let linked = node.heard(now).difference(&node.far(now));
+        let members = node.ledger().roster().all_active().map(|(id, member)| {
+            let reach = match member.address {
+                _ if id == me || in_reach.contains(id) => Reach::Reached,
+                _ if linked.contains(id) => Reach::LinkedOnly,
+                Some(_) => Reach::LostPlatform,
+                None => Reach::LostVessel,
+            };
+            (member.name.clone(), reach)
+        });
         Ok((Vec::from_iter(members), node.fleet_time(now), status.has_been_live))
     });
     let (members, now, has_been_live) = look.await?;
@@ -162,18 +212,15 @@ async fn gather(api: &Api, staleness: Staleness) -> Result<FleetHealth, Problem>
     let until = view.as_deref().and_then(wanted_until);
     if has_been_live && until < Some(now.after(WANTED_FOR / 2)) && api.health.may_ask() {
         // A task of its own, since the disk may hang.
-        let (api, until) = (api.clone(), Value::Int(now.after(WANTED_FOR).0 as i64));
-        tokio::spawn(async move { write(&api, WANTED.into(), until).await });
+        tokio::spawn(ask_for_reports(api.clone(), now.after(WANTED_FOR)));
     }
     aside(move || {
-        let health = |(name, reachable): (String, bool)| {
+        let health = |(name, reach): (String, Reach)| {
             let report = view.as_ref().and_then(|view| report_of(view, &name, now));
-            let mut concerns = report.as_ref().map_or(Vec::new(), HealthReport::concerns);
-            // A node whose disk has failed can't say so.
-            let is_overdue =
-                report.as_ref().is_some_and(|it| now.since(it.time.into()) > 2 * REPORT_EVERY);
-            concerns.extend((is_overdue && reachable).then(|| "its report is overdue".into()));
-            MemberHealth { name, reachable, report, concerns }
+            let age = report.as_ref().map(|it| now.since(it.time.into()));
+            let mut concerns = Vec::from_iter(readers_concern(reach, age).map(String::from));
+            concerns.extend(report.iter().flat_map(HealthReport::concerns));
+            MemberHealth { name, reachable: reach == Reach::Reached, report, concerns }
         };
         FleetHealth { time: now.into(), members: members.into_iter().map(health).collect() }
     })
@@ -225,9 +272,7 @@ fn as_metrics(FleetHealth { time, members }: &FleetHealth) -> String {
         registry.register(name, help, family);
     };
     add("reachable", "1 while this node hears the member", &|it| Some(it.reachable.into()));
-    add("concerns", "What someone should see to", &|it| {
-        it.report.as_ref().map(|_| it.concerns.len() as f64)
-    });
+    add("concerns", "What someone should see to", &|it| Some(it.concerns.len() as f64));
     let mut reported = |name, help, value: &dyn Fn(&HealthReport) -> Option<f64>| {
         add(name, help, &|it| value(it.report.as_ref()?));
     };
@@ -243,9 +288,7 @@ fn as_metrics(FleetHealth { time, members }: &FleetHealth) -> String {
     reported("downlink_bits_per_second", "What its downlink carries", &|it| {
         Some(it.down_kbit as f64 * 1e3)
     });
-    reported("bridges", "Bridges that have reported since it started", &|it| {
-        Some(it.bridges as f64)
-    });
+    reported("bridges", "Bridges that have ever reported to it", &|it| Some(it.bridges as f64));
     reported("bridges_down", "Of those, up to 8", &|it| Some(it.bridges_down.len() as f64));
     let mut text = String::new();
     prometheus_text::encode(&mut text, &registry).expect("a string takes any text");

@@ -12,6 +12,7 @@ use tidewatch_node::presence::{self, Report};
 use tokio::time::{Instant, sleep};
 
 use super::access::Reporter;
+use super::companions::Kind;
 use super::extract::Json;
 use super::{Api, Problem};
 
@@ -34,7 +35,8 @@ pub async fn listening(
     let start = api.start;
     // Not on the thread that votes.
     report_of(&told, start, Duration::ZERO).check_size().map_err(Problem::invalid)?;
-    api.health.note_bridge(&told);
+    let is_connected = told.turbines.iter().all(|it| it.connection.is_some());
+    api.companions.hear(Kind::Bridge, &told.bridge, is_connected);
     let answer = api.node.with(move |node, now, _| {
         let is_new = node.take_bridge_report(now, report_of(&told, start, now.uptime));
         let wants_ticket = told.ticket.is_some() || told.turbines.is_empty();

@@ -109,6 +109,9 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
     if let Some(mark) = api.folder_mark {
         scrape.gauge("folder", "A number by which doctor knows the node's folder", mark.into());
     }
+    let help = "Notifiers that have stopped reporting, or whose posts fail";
+    let (_, down) = api.companions.of(super::companions::Kind::Notifier);
+    scrape.gauge("notifiers_down", help, down.len() as f64);
     let help = "When the certificate that the API serves expires. 0 with no TLS";
     let end_s = api.certificate_end.map_or(0, |it| it.0 / 1000);
     scrape.gauge("certificate_end_timestamp_seconds", help, end_s as f64);

@@ -11,6 +11,7 @@ mod boarding;
 mod body;
 mod carriers;
 mod client_socket;
+mod companions;
 mod connections;
 mod console;
 mod countersigning;
@@ -100,6 +101,7 @@ pub struct Api {
     drafts: Arc<drafts::Drafts>,
     declarations: Arc<declarations::Declarations>,
     health: Arc<health::Health>,
+    companions: Arc<companions::Companions>,
     trails: Arc<muster::Reader>,
     notes: Arc<muster::Notes>,
     late: Arc<late::Notes>,
@@ -132,6 +134,7 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
         node,
         pages: paging::Pages::open(&folder),
         late: late::Notes::open(&folder).into(),
+        companions: companions::Companions::open(&folder).into(),
         folder_mark: folder.mark(),
         signing_origin: signing_origin::Note::read(&folder).into(),
         certificate_end: certificate_dates(&folder, &config).map(|it| *it.end()),
@@ -161,6 +164,7 @@ pub fn start(folder: Folder, node: Handle) -> io::Result<Router> {
     tokio::spawn(history::keep_indexes(api.clone()));
     tokio::spawn(sources::keep_list(api.clone()));
     tokio::spawn(health::report(api.clone()));
+    tokio::spawn(companions::keep(api.clone()));
     tokio::spawn(late::keep(api.clone()));
     tokio::spawn(metrics::time_proposals(api.clone()));
     Ok(router(api))

@@ -86,6 +86,7 @@ pub async fn write(
         let is_the_nodes = |it: &&tidewatch_observed::Update| {
             tidewatch_observed::sessions::forges_a_list(it)
                 || super::declarations::is_reserved(&it.key)
+                || super::health::is_reserved(it)
         };
         match updates.iter().find(is_the_nodes) {
             Some(it) => Err(Problem::invalid(format!("only the node itself writes {:?}", it.key))),

@@ -6,6 +6,7 @@ use tidewatch_fleet::Hash;
 use tidewatch_host::release;
 use tidewatch_storage::folder::tokens::Bearer;
 
+use super::companions::Kind;
 use super::extract::{Json, Query};
 use super::freshness::{Staleness, Tense};
 use super::vitals::{Vitals, vitals};
@@ -79,9 +80,34 @@ pub async fn status(State(api): State<Api>) -> Result<Json<Status>, Problem> {
     }))
 }
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Caller {
+    /// For a notifier, every few seconds: `delivering` or `failing`. The node expects it from then on.
+    #[param(value_type = Option<String>)]
+    notifier: Option<Delivery>,
+}
+
+#[derive(PartialEq, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Delivery {
+    Delivering,
+    Failing,
+}
+
 /// Whose token this is, and what it may do.
-#[utoipa::path(get, path = "/v1/whoami", tag = "node", responses((status = OK, body = Identity)))]
-pub async fn whoami(Extension(Bearer { name, role }): Extension<Bearer>) -> Json<Identity> {
+#[utoipa::path(
+    get, path = "/v1/whoami", tag = "node", params(Caller),
+    responses((status = OK, body = Identity)),
+)]
+pub async fn whoami(
+    State(api): State<Api>,
+    Extension(Bearer { name, role }): Extension<Bearer>,
+    Query(Caller { notifier }): Query<Caller>,
+) -> Json<Identity> {
+    if let Some(delivery) = notifier {
+        api.companions.hear(Kind::Notifier, &name, delivery == Delivery::Delivering);
+    }
     Json(Identity { name, role })
 }
 

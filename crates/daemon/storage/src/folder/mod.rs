@@ -11,6 +11,7 @@
 //! tokens.json       hashes of the API's tokens
 //! starts.json       the node's last starts, on whichever `data/`
 //! disks.json        which `data/` it last ran on, and last voted on
+//! companions.json   the bridges and notifiers that have reported
 //! signing.json      where the signing page is
 //! traffic.json      what the link has carried this month
 //! data/             all else that the running node writes
@@ -246,6 +247,10 @@ impl Folder {
 
     pub fn traffic_path(&self) -> PathBuf {
         self.path.join("traffic.json")
+    }
+
+    pub fn companions_path(&self) -> PathBuf {
+        self.path.join("companions.json")
     }
 
     pub fn signing_origin_path(&self) -> PathBuf {

@@ -69,11 +69,9 @@ impl Date {
     }
 }
 
-/// Whether a client's write would touch a declaration, or the node's report of its health.
+/// Whether a client's write would touch a declaration.
 pub(super) fn is_reserved(key: &str) -> bool {
-    key.split_once('/').is_some_and(|(owner, path)| {
-        owner != "fleet" && (path.starts_with(FOLDER) || path == super::health::REPORT)
-    })
+    key.split_once('/').is_some_and(|(owner, path)| owner != "fleet" && path.starts_with(FOLDER))
 }
 
 pub(super) fn folder(node: &str, topic: Topic) -> String {
