@@ -48,6 +48,8 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [outside7-9: a bridge never reached a host whose first address was dead](in-0.4.0/outside7-9-a-dead-first-address.md)
 - [guards-2: a signed NOT isolated left many turbines of a large group unbarred](in-0.4.0/guards-2-a-signed-not-isolated-for-a-large-group.md)
 - [K8: a former platform objected for only 16 turbines](in-0.4.0/k8-more-objections-than-a-heartbeat-holds.md)
+- [record8-1: one crash beside a node with interests erased saved `fleet/` values at every node](in-0.4.0/record8-1-a-crash-erased-shared-values.md)
+- [operator8-12, operator8-13: a survivor that held a lost newcomer's telemetry crashed, or gave it as another's](in-0.4.0/operator8-12-a-survivor-with-a-lost-newcomers-telemetry.md)
 - [state-1, state-6: pages lacked a member's updates with no warning](in-0.4.0/state-1-a-shared-key-vanished-at-a-returning-vessel.md)
 - [state-2, state-9: a value that a crowd's write had replaced came back as sure](in-0.4.0/state-2-a-replaced-value-came-back-as-sure.md)
 - [state-3, record-2, record-4, K24: history, exports and the muster took silence for proof](in-0.4.0/state-3-history-lacked-updates-and-listed-no-gap.md)

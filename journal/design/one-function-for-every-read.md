@@ -14,7 +14,7 @@ A read is complete for an author only if nothing of that author's is *owed*, and
 
 | Read | Needs a proof from |
 |---|---|
-| A page or a stream | The end of the last cut or pause, for about 20 s. Neighbours' claims do the rest. |
+| A page or a stream | The last start, or the end of the last cut or pause, for about 20 s. Neighbours' claims do the rest. |
 | The muster | The last 25 s, and the end of the last cut or pause |
 | History, a trend or an export | The moment of the read, or the moment when the span's end was settled, if that is earlier. None is needed if the author has written past the span. |
 
@@ -52,7 +52,7 @@ Idle authors are the worst case, since a member that writes proves itself. A thi
 `every_read_during_drawn_faults_has_each_saved_update_or_names_its_author` draws cuts that leave the routes in place, pauses, slow disks, restarts, thin links and interests, and reads during them.
 It calls the new function, so it can't be run on release 0.4.0. With that release's rule put back, that reach is proof, it fails 24 stories of 30.
 
-- It found that a node which was paused before it had caught up asked for no proof afterwards. Any second contact now counts as a return.
+- It found that a node which was paused before it had caught up asked for no proof afterwards. Fresh stories then showed that a node which has just started can catch up without hearing a thin author, and show a value 30 s old. So every contact now needs a proof, the first too.
 - Its first form demanded that a node which has started name an author that went dark just then. Pages don't name dark authors after a start, so the oracle now leaves that case out.
 - Its first form also demanded completeness 60 s after the faults, which a link of 128 kbit/s can't give after large batches. It now allows five minutes.
 - The stories of entries found that a claim of unknown content, whose claimant had gone, stayed owed though its place was held. A debt with no claimant now goes by places alone.

@@ -416,6 +416,38 @@ def alarm_that_only_a_vessel_had_when_its_author_lost_its_disk_is_shown_everywhe
     ] in allowed, f"the nodes show the alarm, and whether it is in doubt, as {seen}"
 
 
+def replace_an_alarm_unheard(fleet, has_interests):
+    """All hold p001's gas alarm. p002 replaces it by a worse one, while its packets reach only p001."""
+    p001, p002, *others = nodes = fleet.found(7, clocks=False)
+    save(p002, {"key": "p002/wind", "set": 1})
+    save(p001, {"key": "fleet/alarms", "insert": "GAS_LOW"})
+    reaches(nodes, "fleet/alarms", ["GAS_LOW"])
+    if has_interests:
+        interests.configure(p001, tables='[interests]\nprefixes = ["p003/"]\nperiod_s = 36000\n')
+        assert until(lambda: "delayed" in shown(p001, "p002/wind"), 60)
+    time.sleep(20)
+    fleet.block("unheard", [([p002], others)])
+    save(p002, {"key": "fleet/alarms", "insert": "GAS_HIGH"}, {"key": "fleet/alarms", "remove": "GAS_LOW"})
+    time.sleep(0.5)
+    p002.kill()
+    return p001, p002, others
+
+
+def all_have_a_gas_alarm(nodes):
+    seen = {it.name: shown(it, "fleet/alarms").get("value", []) for it in nodes}
+    return all({"GAS_LOW", "GAS_HIGH"} & set(it) for it in seen.values()), f"nobody ended the gas alarm: {seen}"
+
+
+@pair
+def shared_alarm_outlasts_a_crash_beside_a_node_with_interests(fleet, trigger):
+    """p001 has only the urgent part of p002's last batch, and adds an alarm. The control's p001 has no interests."""
+    p001, _, others = replace_an_alarm_unheard(fleet, trigger)
+    fleet.block("unheard", [])
+    save(p001, {"key": "fleet/alarms", "insert": "ICE"})
+    assert until(lambda: all("ICE" in shown(it, "fleet/alarms")["value"] for it in others), 60)
+    return all_have_a_gas_alarm(others)
+
+
 @pair
 def history_is_fetched_from_an_author_four_hops_away(fleet, trigger):
     """Six nodes form a chain. The reader misses some updates, four hops from p001, and the control's three."""

@@ -8,4 +8,4 @@
 
 **Test.** `an_empty_page_names_an_author_whose_first_writes_have_yet_to_come`, `shared_register_vanishes_only_with_a_warning_at_a_returning_vessel`, `page_that_lacks_a_members_first_writes_is_incomplete`.
 
-**Cost.** A read just after a cut waits up to 3 s. With no break, the key can still vanish for the 4 s before the node counts as behind. That is a known issue.
+**Cost.** A read just after a cut waits up to 3 s. With no break, a reader counts as behind only after 4 s, and [the writer now waits as long](record8-1-a-crash-erased-shared-values.md) before it drops its entry.

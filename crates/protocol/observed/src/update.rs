@@ -13,6 +13,7 @@ use tidewatch_fleet::{IncarnationId, MemberId, MemberSet, Timestamp};
 use self::context::Context;
 pub(crate) use self::context::TOMBSTONE_AGE_MIN;
 pub(crate) use self::others::Unpacked;
+use crate::replica::spread::Spread;
 use crate::state::Flaw;
 use crate::state::batch::{Batch, Op, Step};
 use crate::state::cell::{Cell, LARGE_CELL_BYTES};
@@ -178,6 +179,7 @@ pub fn compose<'a>(
         may_drop_tombstones: true,
         may_outrank_crowds: true,
         folds: Folds::Surplus,
+        spread: &Spread::default(),
         aged: &VersionVector::default(),
         false_floors: &MemberSet::new(),
     };
@@ -200,6 +202,7 @@ pub(crate) struct Author<'a> {
     /// Every reader knows the [crowd mark](crate::view::crowds), so a write may leave its rivals unnamed.
     pub may_outrank_crowds: bool,
     pub folds: Folds,
+    pub spread: &'a Spread,
     /// Its batches whose tallies an old floor can stand for.
     pub aged: &'a VersionVector,
     /// The members whose floors it denies.
@@ -256,6 +259,8 @@ pub(crate) struct Composer<'a> {
     pub only_frees: bool,
     /// Those for which it needs a horizon.
     pub forgotten: Buckets,
+    /// It has left some garbage for a later sweep.
+    pub has_put_off: bool,
     /// The writers for which it needs floors, each with whether all the tallies that it folds are aged.
     pub folded: BTreeMap<MemberId, bool>,
 }
@@ -273,6 +278,7 @@ impl<'a> Composer<'a> {
             next_slot,
             only_frees,
             forgotten,
+            has_put_off: false,
             folded: BTreeMap::new(),
         }
     }
@@ -360,6 +366,7 @@ impl<'a> Composer<'a> {
     }
 
     fn account_for(&mut self, key: &str, context: &Context) {
+        self.has_put_off |= context.has_put_off;
         if context.has_forgotten {
             self.forgotten = self.forgotten.with(Buckets::of(key));
         }

@@ -423,7 +423,9 @@ impl Worker {
             };
         });
         for (author, values) in replica.take_left_out() {
-            let member = replica.view().roster.members[author.index()].name.clone();
+            let member = author.map_or("unknown".into(), |it| {
+                replica.view().roster.members[it.index()].name.clone()
+            });
             let path = self.data.join(format!("left-out-{member}-{}.json", now.wall.0));
             let values = Vec::from_iter(values.into_iter().map(api::left_out));
             self.log.run(move || {

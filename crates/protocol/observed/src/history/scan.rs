@@ -255,6 +255,9 @@ impl<'a> Scan<'a> {
         if !self.turns.is_in_turn(run.author, run.start) || is_unwritten && !query.is_prefix {
             return Vec::new();
         }
+        if self.turns.roster.and_then(|it| it.get(id)).is_some_and(|it| !snapshot.is_tied_to(it)) {
+            return Vec::new();
+        }
         let rewound_ms = end.rewound_ms - base.rewound_ms;
         if base.time.0.saturating_sub(rewound_ms) > query.to.0
             || end.time.0.saturating_add(rewound_ms) < query.from.0

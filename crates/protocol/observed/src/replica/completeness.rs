@@ -31,7 +31,7 @@ const ROUTES_RETURN_WITHIN: Duration = Duration::from_secs(10);
 /// What a read must have of each author, beside all that the author is known to have written.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Need {
-    /// For present values: all that the author saved during a cut or a pause that has just ended. Later on, neighbours'
+    /// For present values: all that the author saved before a start, or in a cut or a pause, that is just over. Later on, neighbours'
     /// claims tell what is missing. A dark author is not lacking, since its values carry their own ages.
     Values,
     /// For a muster: the author's urgent keys as of a few seconds ago, and since the last break.
@@ -164,7 +164,7 @@ impl Replica {
             (Need::RecentUrgent, None) => Some(now),
             (Need::Values, Some(it)) => {
                 let claimed_by = it.since + ALL_TRIED_WITHIN + self.cadence.patience();
-                (it.has_returned && now < claimed_by).then_some(it.since)
+                (now < claimed_by).then_some(it.since)
             }
             (Need::Values, None) => {
                 self.reach.rejoined_at.filter(|&it| now < it + ROUTES_RETURN_WITHIN)

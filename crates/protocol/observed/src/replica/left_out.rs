@@ -24,7 +24,7 @@ pub struct LeftOut {
     /// Neither can come from a neighbour, so each is looked for once in a start.
     may_have_own: bool,
     may_have_others: bool,
-    dropped: Vec<(MemberId, Vec<Reading>)>,
+    dropped: Vec<(Option<MemberId>, Vec<Reading>)>,
 }
 
 impl LeftOut {
@@ -34,9 +34,10 @@ impl LeftOut {
 }
 
 impl Replica {
-    /// The members of which something has been dropped since the last call, each with its values as they stood.
+    /// The members of which something has been dropped since the last call, each with its values as they stood. None
+    /// stands for one that can't be shown to be in the new fleet.
     /// Save those before the next [`Chore`](super::Chore).
-    pub fn take_left_out(&mut self) -> Vec<(MemberId, Vec<Reading>)> {
+    pub fn take_left_out(&mut self) -> Vec<(Option<MemberId>, Vec<Reading>)> {
         std::mem::take(&mut self.left_out.dropped)
     }
 
@@ -81,17 +82,20 @@ impl Replica {
         let left_out = Vec::from_iter(left_out.map(|it| (it.author, it.seal)));
         for author in MemberSet::from_iter(left_out.iter().map(|it| it.0)).iter() {
             let view = View::of(self.roster.clone(), [self.store.holding(author)]);
-            self.left_out.dropped.push((author, view.scan("", "", usize::MAX)));
+            let member = self.roster.get(author);
+            let is_known = member
+                .is_some_and(|member| view.snapshots().iter().any(|it| it.is_tied_to(member)));
+            self.left_out.dropped.push((is_known.then_some(author), view.scan("", "", usize::MAX)));
             for (_, seal) in left_out.iter().filter(|it| it.0 == author) {
                 self.store.discard(now.uptime, author, seal.content);
-                self.store.note_dropped(author, seal.place);
+                is_known.then(|| self.store.note_dropped(author, seal.place));
             }
             for forebear in self.store.forebears(author) {
                 if !self.is_anothers_left_out(&forebear) {
                     self.store.admit(now.uptime, &forebear, None, true);
                 }
             }
-            self.retired.check(author);
+            is_known.then(|| self.retired.check(author));
             self.claims.reconsider_useless();
         }
     }

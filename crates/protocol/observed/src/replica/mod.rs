@@ -48,6 +48,7 @@ mod retired;
 mod serve;
 pub mod showing;
 mod skipped;
+pub mod spread;
 mod store;
 mod strain;
 mod subscribers;
@@ -544,6 +545,7 @@ impl Replica {
         unlinked.iter().for_each(|peer| self.unlink(peer));
         self.read_mail(now, mail, &routes, out);
         self.take_back_branches(now.uptime);
+        self.review_spread(now.uptime, !routes.ready.is_empty());
         self.note_reach(now, &routes);
         self.note_fast_clocks(now);
         self.linked_at = self.linked_at.or((!routes.neighbours.is_empty()).then_some(now.uptime));

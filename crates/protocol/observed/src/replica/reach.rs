@@ -27,8 +27,6 @@ pub struct Contact {
     pub since: Duration,
     /// It is heard from beyond every route, and that stands for one.
     pub is_far: bool,
-    /// It came into reach after this node had caught up, or for a second time.
-    pub has_returned: bool,
 }
 
 impl Reach {
@@ -61,13 +59,12 @@ impl Replica {
             let is_reached = routes.reaches(author) && !routes.ready.is_empty();
             let is_far = routes.far.contains(author);
             let unbroken = it.filter(|it| it.is_far || !is_far).map(|it| Contact { is_far, ..it });
-            let has_returned = has_caught_up || reach.met.contains(author);
             if is_reached && it.is_none() {
-                has_grown |= has_returned;
+                has_grown |= has_caught_up || reach.met.contains(author);
                 reach.met.insert(author);
                 self.heads.begin_afresh(author);
             }
-            let new = Contact { since: now.uptime, is_far, has_returned };
+            let new = Contact { since: now.uptime, is_far };
             *it = is_reached.then_some(unbroken.unwrap_or(new));
         }
         if has_grown {

@@ -13,6 +13,7 @@ use tidewatch_fleet::{Hash, IncarnationId, MEMBERS_MAX, MemberId, MemberSet, Now
 use super::folding::Folding;
 use super::orphans::{ORPHANS_MAX, Orphan};
 use super::replay::{Unfolded, replay};
+use super::spread::Spread;
 use super::{Chore, Output, Recovered};
 use crate::changes::Changes;
 use crate::format8::Notes;
@@ -123,6 +124,7 @@ pub struct Store {
     /// The first and last batches of spans that other disks wrote, and whose receipts never came here.
     pub unreceipted: Vec<(Place, Place)>,
     pub folding: Folding,
+    pub spread: Spread,
     /// The authors whose branches have changed in a way that no urgent delta can tell of.
     pub realigned: MemberSet,
     /// Those that may have changed since a view was last brought up to date.
@@ -284,6 +286,7 @@ impl Store {
             old_notes,
             unreceipted,
             folding: Folding::default(),
+            spread: Spread::default(),
             segment,
             early_bytes: start.0 as usize % (SEGMENT_BYTES / 2),
             state_bytes: 0,

@@ -145,6 +145,14 @@ impl Snapshot {
         if is_within_reach { Ok(()) } else { Err(Flaw::LaterKey) }
     }
 
+    /// Whether anything shows it to be `member`'s: a key that the member has had, or the member's name. A refounding can
+    /// leave out an admission, and the next newcomer is then given the same number.
+    pub(crate) fn is_tied_to(&self, member: &Member) -> bool {
+        let keys = KeyId::all_of(member);
+        self.vector().places().iter().any(|it| keys.contains(&it.key()))
+            || self.has_keys_under(&format!("{}/", member.name))
+    }
+
     pub(crate) fn has_keys_under(&self, prefix: &str) -> bool {
         self.contribution.keys.keys_from(prefix).next().is_some_and(|it| it.starts_with(prefix))
     }

@@ -3,13 +3,15 @@
 //! A write takes its own member's entries by being the later, and another member's by naming them in
 //! tombstones, unless they are a [crowd](crowds). Garbage is collected in two steps, and each rides on a write that was being made anyway:
 //!
-//! 1. An author that sees a tombstone for an entry of its own drops that entry.
+//! 1. An author that sees a tombstone for an entry of its own drops that entry, once the tombstone has
+//!    [spread](crate::replica::spread).
 //! 2. An author that sees the entry gone drops its tombstone, and leaves a [`Tally`] for readers that lag.
 //!
 //! Nobody waits for anybody, so a member that is away holds up only the tombstones of its own
 //! writes. All the cells of a set together are thus about as large as the set, however old it is.
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -70,6 +72,8 @@ pub struct Context<'a> {
     keeps_crowd_mark: bool,
     /// It needs a horizon.
     pub has_forgotten: bool,
+    /// It keeps an entry only until its tombstone has spread.
+    pub has_put_off: bool,
     /// The writers of the tallies that it has folded, each with whether the tally was aged.
     pub folded: Vec<(MemberId, bool)>,
 }
@@ -127,6 +131,7 @@ impl<'a> Context<'a> {
             total,
             given,
             has_forgotten: false,
+            has_put_off: false,
             folded: Vec::new(),
         }
     }
@@ -403,6 +408,15 @@ impl<'a> Context<'a> {
         if self.is_shared() && (kind.is_some() || !cell::content(own).is_empty()) {
             liars.extend(self.author.false_floors.iter());
         }
+        let spread = LazyCell::new(|| self.spread_graves());
+        let is_short_of_room = self.author.folds == Folds::All
+            || self.author.tip.packed_cell(self.key).len() > TRACED_BYTES_MAX;
+        let mut has_put_off = false;
+        let mut may_go = |it: &Entry| {
+            let may_go = is_short_of_room || !is_buried(it) || spread.has(me, it);
+            has_put_off |= !may_go;
+            may_go
+        };
         let young = TOMBSTONE_AGE_MIN.as_millis() as u64;
         for (entry, at) in own.iter().zip(0..) {
             if matches!(entry.body, Body::Tombstone(tag, _) if tag.author != me)
@@ -432,7 +446,7 @@ impl<'a> Context<'a> {
             if is_gone {
                 gone.push(at);
             } else if is_forgettable
-                && (may_forget && !self.outranks_unnamed(entry)
+                && (may_forget && !self.outranks_unnamed(entry) && may_go(entry)
                     || is_in_the_way(entry)
                     || is_taken_whole && is_buried(entry))
             {
@@ -448,6 +462,8 @@ impl<'a> Context<'a> {
         while let Some(entry) = left.pop() {
             left.extend(rivals.of(entry).filter(|it| forgotten.remove(&it.name()).is_some()));
         }
+        drop(spread);
+        self.has_put_off |= has_put_off;
         self.has_forgotten |= !forgotten.is_empty();
         gone.extend(forgotten.into_values());
         gone.sort_unstable();
@@ -464,6 +480,27 @@ impl<'a> Context<'a> {
         let prune = (!gone.is_empty()).then_some(Op::Prune(gone));
         let bury = (!tallies.is_empty()).then_some(Op::Bury(tallies));
         prune.into_iter().chain(bury).chain(remarks).collect()
+    }
+
+    /// What other members have taken of ours, by batches that have had the time to reach the fleet.
+    fn spread_graves(&self) -> Graves<'static> {
+        let (me, own) = (self.author.me, cell::content(&self.members[0].1));
+        let named = |it: &Entry| {
+            if let Body::Tombstone(tag, _) = it.body { Some(tag.author) } else { None }
+        };
+        let theirs = self.members[1..].iter().map(|(member, entries)| {
+            let stones = &entries[entries.partition_point(|it| it.subject() <= Subject::Deleted)..];
+            let stones =
+                &stones[stones.partition_point(|it| named(it).is_some_and(|it| it < me))..];
+            let of_ours = stones.iter().take_while(|it| named(it) == Some(me));
+            (
+                *member,
+                Vec::from_iter(
+                    of_ours.filter(|it| self.author.spread.has(*member, it.place())).cloned(),
+                ),
+            )
+        });
+        Graves::of(&Vec::from_iter([(me, own.to_vec())].into_iter().chain(theirs)))
     }
 
     /// The positions of our crowd marks that are still needed, and of the rest. A mark goes with the last entry that it

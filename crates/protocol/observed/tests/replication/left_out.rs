@@ -40,7 +40,7 @@ fn what_was_saved_under_it_is_signed_again_and_counts_once_everywhere() {
         network.run(20.0);
         network.settle(all, 20);
         let left_out = network.nodes[1].replica.take_left_out();
-        assert_eq!(left_out.iter().any(|it| it.0 == id(0)), round == 0);
+        assert_eq!(left_out.iter().any(|it| it.0 == Some(id(0))), round == 0);
         assert!(network.nodes[1].replica.dropped().is_empty(), "it has all come back");
         assert!(network.try_write_with(0, &keyed, (key, None)).unwrap().is_repeat);
         let shown = ["p001/n", "p001/r", "p001/old", "fleet/s"].map(|it| network.shown(2, it));
@@ -100,4 +100,35 @@ fn known_bug_what_a_lost_member_saved_under_a_key_that_a_refounding_leaves_out_i
     (1..3).for_each(|node| network.restart(node));
     network.run(60.0);
     assert_eq!(network.read(2, "p001/n"), counter(1), "the saved add is in no node's state");
+}
+
+#[test]
+fn what_a_newcomer_wrote_is_not_given_as_anothers_if_a_refounding_leaves_out_its_admission() {
+    for is_number_given_again in [false, true] {
+        let mut network = Network::ring(4, &[]);
+        network.link(vec![(3, 1)]);
+        network.write(3, &[add("fleet/n", 6)]);
+        network.run(10.0);
+        let mut refounded = (*network.roster).clone();
+        match is_number_given_again {
+            true => refounded.members[3].key = SecretKey::from_seed([77; 32]).public(),
+            false => drop(refounded.members.pop()),
+        }
+        network.link(Vec::new());
+        network.nodes.pop();
+        (network.roster, network.is_refounded) = (refounded.into(), true);
+        network.link(ring(3, &[1]));
+        (0..3).for_each(|node| network.restart(node));
+        network.run(30.0);
+        let left_out = network.nodes[1].replica.take_left_out();
+        let left_out = Vec::from_iter(left_out.into_iter().map(|it| (it.0, it.1.len())));
+        assert_eq!((left_out, network.read(1, "fleet/n")), (vec![(None, 1)], None));
+        assert!(network.nodes[1].replica.dropped().is_empty());
+        if is_number_given_again {
+            let query = history::all_of("fleet/n");
+            let page =
+                network.nodes[1].disk.page_by((&network.roster, &Default::default()), &query, None);
+            assert_eq!(page.items, []);
+        }
+    }
 }

@@ -251,3 +251,34 @@ fn a_neighbour_cannot_alter_an_alarm_that_it_passes_on_without_its_batch() {
     network.run(120.0);
     assert_eq!(network.shown(SHORE, ALARM), sure(register(0)));
 }
+
+#[test]
+fn saved_shared_values_outlast_a_replacement_that_is_lost_with_its_author_and_its_one_holder() {
+    for has_interests in [true, false] {
+        let mut network = line(has_interests);
+        network.link(vec![(AUTHOR, RELAY), (RELAY, VESSEL), (RELAY, SHORE), (VESSEL, SHORE)]);
+        network.write(VESSEL, &[insert("fleet/alarms", "GAS_LOW")]);
+        network.run(30.0);
+        network.link(vec![(AUTHOR, RELAY), (RELAY, VESSEL)]);
+        network.nodes[RELAY].answers_only_probes = has_interests;
+        if has_interests {
+            network.nodes[RELAY].tampers = |it| {
+                if let Message::Push { deltas, .. } = it {
+                    deltas.clear();
+                }
+            };
+        }
+        network.run(10.0);
+        network.write(
+            AUTHOR,
+            &[insert("fleet/alarms", "GAS_HIGH"), remove("fleet/alarms", "GAS_LOW")],
+        );
+        network.run(if has_interests { 60.0 } else { 2.0 });
+        assert_eq!(network.read(VESSEL, "fleet/alarms"), elements(&["GAS_HIGH"]));
+        network.write(VESSEL, &[insert("fleet/alarms", "ICE")]);
+        let view = network.nodes[VESSEL].replica.view();
+        let own = view.snapshots().iter().find(|it| it.author.index() == VESSEL).unwrap();
+        super::tallies::give(&mut network, SHORE, own);
+        assert_eq!(network.read(SHORE, "fleet/alarms"), elements(&["GAS_LOW", "ICE"]));
+    }
+}

@@ -41,6 +41,8 @@ fn what_was_removed_comes_back_only_in_doubt_after_a_year_or_among_many_writers(
         all_write(&mut network, insert(ALARMS, "GAS"));
         network.write(REMOVER, &[remove(ALARMS, "GAS")]);
         network.settle(all, 30);
+        // The writers drop their entries only once the removal has spread.
+        network.run(20.0);
         network.cut_off(|it| it == READER);
         all_write(&mut network, remove(ALARMS, "FOG"));
         for _ in 0..2 {

@@ -72,6 +72,7 @@ impl Writer {
                 composer.sweep(&author, key, if key.starts_with(SHARED) { &sharers } else { &[] });
             }
         }
+        self.may_have_traces |= composer.has_put_off;
         if !composer.is_empty() {
             self.has_swept |= self.tidy(composer, store);
         }
@@ -98,6 +99,7 @@ impl Writer {
             may_drop_tombstones: self.may_drop_tombstones,
             may_outrank_crowds: false,
             folds: Folds::Surplus,
+            spread: &store.spread,
             aged: &store.folding.aged,
             false_floors: &store.folding.liars,
         }
