@@ -281,6 +281,11 @@ impl<'a> Scan<'a> {
             found.retain(|it| {
                 !(matches!(it.action, Action::Add(_)) && self.turns.is_repeat(run.author, it.place))
             });
+            for it in found.iter_mut().filter(|_| own.branches().len() > 1) {
+                let heard = || updates::last_heard(own, base, end.keys.key(it.slot), it.time);
+                it.unheard_since =
+                    it.unheard_since.map(|since| since.max(heard().unwrap_or(since)));
+            }
             return found;
         }
         // In that format a cell had a copy of whatever unit it kept, but for a private key's under a later signing key.

@@ -13,7 +13,7 @@ use tidewatch_fleet::{Roster, Timestamp};
 use crate::state::batch::{Batch, Op, Step};
 use crate::state::contribution::Contribution;
 use crate::state::dictionary::{SHARED, Slot};
-use crate::state::entry::Body;
+use crate::state::entry::{Body, Entry};
 use crate::state::holding::Holding;
 use crate::state::pack::Unpack;
 use crate::state::remark::Remark;
@@ -185,6 +185,28 @@ pub fn of(
         }
     }
     found
+}
+
+/// When `key` was last heard before `time`, on any of its author's branches that go on from what `base` has of it. A
+/// restored backup goes on from an old value, and the lost disk's records have the later ones, with their own outages.
+pub fn last_heard(
+    own: &Holding,
+    base: &Contribution,
+    key: &str,
+    time: Timestamp,
+) -> Option<Timestamp> {
+    let is_value = |it: &Entry| matches!(it.body, Body::Value(_) | Body::Set(_));
+    let places =
+        Vec::from_iter(base.entries_of(key).into_iter().filter(is_value).map(|it| it.place()));
+    let goes_on =
+        |it: &&Contribution| !places.is_empty() && places.iter().all(|&at| it.vector.covers(at));
+    let ties = own
+        .branches()
+        .iter()
+        .map(|it| &it.contribution)
+        .filter(goes_on)
+        .filter_map(|it| Tie::before(it, key));
+    ties.map(|(Tie::Heard(_, at) | Tie::Lost(_, at))| at).filter(|&at| at <= time).max()
 }
 
 /// What readers showed for `key` just before `run`, by the `holdings` of its author and of any others. Of its

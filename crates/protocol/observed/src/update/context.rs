@@ -236,7 +236,7 @@ impl<'a> Context<'a> {
         let (me, facts) = (self.author.me, self.author.facts);
         let own = self.members[0].1.iter().chain(&self.apart);
         let own = own.filter(|it| matches!(it.body, Body::Set(_) | Body::Mark(..) | Body::Deleted));
-        let mut own = Vec::from_iter(own.filter(|it| !self.graves.has(me, it)));
+        let mut own = Vec::from_iter(own.filter(|it| !self.graves.has_all_of(me, it)));
         own.sort_by_key(|it| Reverse((facts.lineage.turn(it.place().start), it.place())));
         let last = own.iter().position(|it| !matches!(it.body, Body::Mark(..)))?;
         let Body::Set(session) = own[last].body else { return None };
@@ -330,7 +330,7 @@ impl<'a> Context<'a> {
                 _ if has_a_crowd_mark && crowds::SUBJECTS.contains(&it.subject()) => {
                     !ours.has(author, it)
                 }
-                _ => !self.graves.has(author, it),
+                _ => !self.graves.has_all_of(author, it),
             });
             tombstones.extend(left.map(|(author, it)| (Tag { author, dot: it.dot }, Takes::ALL)));
             let held = own.1.iter().filter(|it| matches!(it.body, Body::Tombstone(..))).count();
@@ -397,7 +397,10 @@ impl<'a> Context<'a> {
             _ => matches!(it.body, Body::Value(_)),
         };
         let has_value = own.iter().any(is_marked);
-        let is_buried = |it: &Entry| self.graves.has(me, it);
+        let is_buried = |it: &Entry| match kind {
+            None | Some(Kind::Set) => self.graves.has_all_of(me, it),
+            Some(_) => self.graves.has(me, it),
+        };
         let is_in_the_way =
             |it: &Entry| kind.zip(it.body.kind()).is_some_and(|(ours, theirs)| ours != theirs);
         let may_forget = self.may_forget && !self.apart.iter().any(|it| it.body.is_content());

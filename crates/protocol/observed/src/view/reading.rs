@@ -83,6 +83,7 @@ impl Reading {
 }
 
 /// An entry that is not surely gone.
+#[derive(Clone, Copy)]
 struct Standing<'a> {
     author: MemberId,
     facts: &'a Facts,
@@ -103,9 +104,10 @@ pub(super) fn read<'a>(
     (graves, suspects): (&Graves, &Suspects),
     view: &'a View,
 ) -> Option<Reading> {
-    let mut all = Vec::new();
+    let (mut all, mut spared) = (Vec::new(), Vec::new());
     for &(author, ref entries) in members {
-        let mut left = entries.iter().filter(|it| it.body.is_content() && !graves.has(author, it));
+        let mut left =
+            entries.iter().filter(|it| it.body.is_content() && !graves.has_all_of(author, it));
         let Some(first) = left.next() else { continue };
         let (facts, has_left) = (view.facts(author), view.roster.active(author).is_none());
         let (rivals, is_late) = (Rivals::new(author, facts, entries), facts.lateness(key));
@@ -133,7 +135,8 @@ pub(super) fn read<'a>(
                 || !matches!(entry.body, Body::Total(_)) && facts.is_repeat(entry.place());
             let is_outdated =
                 matches!(entry.body, Body::Value(_)) && graves.was_seen(author, entry);
-            all.push(Standing {
+            let list = if graves.spares(author, entry) { &mut spared } else { &mut all };
+            list.push(Standing {
                 author,
                 facts,
                 entry,
@@ -158,7 +161,14 @@ pub(super) fn read<'a>(
     by_kind.retain(|it| !std::ptr::eq(*it, last));
     by_kind.sort_by_key(|it| it.entry.body.kind());
     let conflicts = by_kind.into_iter().map(|it| it.reading(key, &all).content).collect();
-    Some(Reading { conflicts, ..last.reading(key, &all) })
+    let mut reading = Reading { conflicts, ..last.reading(key, &all) };
+    if !spared.is_empty() && matches!(reading.content, Content::Set(_)) {
+        spared.extend(&all);
+        spared.sort_by_key(|it| it.author);
+        (reading.sessions, reading.source.quality) = (Vec::new(), None);
+        last.read_parts(&spared, &mut reading);
+    }
+    Some(reading)
 }
 
 /// Doubts a register's latest entries if a crowd's write may have replaced them, and else drops what they replace.

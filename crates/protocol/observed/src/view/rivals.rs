@@ -255,6 +255,20 @@ impl<'t> Graves<'t> {
                 && self.through.get(&(author, start)).is_some_and(|&it| it >= sequence)
     }
 
+    /// Whether it is a set's session that only a removal has buried, along with the element that shares its dot.
+    /// It then makes no set of its key. But while others do, it still ties its author's part to that session.
+    pub fn spares(&self, author: MemberId, entry: &Entry) -> bool {
+        let Place { start, sequence } = entry.dot.place;
+        matches!(entry.body, Body::Set(Some(_)))
+            && self.takes(author, entry) == Some(Takes::USUAL)
+            && self.through.get(&(author, start)).is_none_or(|&it| it < sequence)
+    }
+
+    /// Whether nothing of it counts any more.
+    pub fn has_all_of(&self, author: MemberId, entry: &Entry) -> bool {
+        self.has(author, entry) && !self.spares(author, entry)
+    }
+
     /// Whether another member's write had seen it, and so is the later.
     pub fn was_seen(&self, author: MemberId, entry: &Entry) -> bool {
         self.takes(author, entry).is_some()

@@ -499,3 +499,21 @@ fn a_retired_keys_last_writes_are_in_a_gap_until_they_have_come() {
     assert_eq!(network.read(1, "p001/r"), register(90));
     assert_eq!(spans(&coverage(&mut network, None)), []);
 }
+
+#[test]
+fn a_set_stays_tied_to_its_bridge_when_another_member_removes_the_newest_element() {
+    let mut network = Network::ring(3, &[1]);
+    spread(&mut network, (0, Some(7)), &[insert(ALARMS, "OIL")]);
+    spread(&mut network, (1, None), &[remove(ALARMS, "OIL")]);
+    // Long enough for each member to drop what it no longer needs.
+    network.run(600.0);
+    assert_eq!(reading(&network, 2, ALARMS).sessions, [(id(0), 7)]);
+    spread(&mut network, (0, None), &[insert(ALARMS, "GAS")]);
+    assert_eq!(reading(&network, 2, ALARMS).sessions, [(id(0), 7)]);
+
+    spread(&mut network, (1, None), &[remove(ALARMS, "GAS")]);
+    spread(&mut network, (2, None), &[delete(ALARMS)]);
+    assert!(network.nodes[1].replica.view().get(ALARMS).is_none());
+    spread(&mut network, (2, None), &[insert(ALARMS, "FIRE")]);
+    assert_eq!(reading(&network, 1, ALARMS).sessions, []);
+}
