@@ -425,7 +425,7 @@ async fn changes(
             None => digest.is_none_or(|it| it == sources.digest()).then(Vec::new),
         };
         let notice = |name, at| (vec![event(at, sources.digest()).event(name).data("{}")], at);
-        let told = match (changed, cursor.zip(digest), turned) {
+        let told = match (changed, cursor, turned) {
             (Err(Lagged { resume }), ..) => notice("lagged", resume),
             (Ok((_, next)), None, _) => notice("begun", next),
             (Ok((_, next)), _, None) => notice("lagged", next),
@@ -460,7 +460,7 @@ async fn changes(
 fn values(
     (view, incomplete): (&View, &[String]),
     sources: &Sources,
-    (cursor, digest): (Cursor, u32),
+    cursor: Cursor,
     turned: Vec<String>,
     written: Vec<(Cursor, String)>,
     next: Cursor,
@@ -474,7 +474,8 @@ fn values(
     let next = values.next().and(page.last()).map_or(next, |&(at, ..)| at);
     let events = page.into_iter().zip(1..).filter_map(|((at, reading, key), count)| {
         // A client that resumes before it has had all that turned is told that it has lagged.
-        let event = event(at, if count < turned_count { digest } else { sources.digest() });
+        let event =
+            event(at, if count < turned_count { Sources::NO_DIGEST } else { sources.digest() });
         let incomplete = if key.starts_with(SHARED) { incomplete } else { &[] };
         match reading {
             Some(said) => event.json_data(Marked { said, incomplete }).ok(),

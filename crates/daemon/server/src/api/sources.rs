@@ -38,6 +38,9 @@ const WRITER: &str = "node";
 pub(super) struct Sources(BTreeMap<MemberId, BTreeSet<u32>>, FastClocks, MemberSet);
 
 impl Sources {
+    /// No sources have this [digest](Sources::digest).
+    pub const NO_DIGEST: u32 = u32::MAX;
+
     pub fn of(view: &View, heard: &Heard, keys: &str) -> Sources {
         let owner = keys.split_once('/').map(|it| it.0).filter(|_| !keys.starts_with(SHARED));
         let named = heard.members.iter().map(|it| (it, name(&view.roster, it)));
@@ -60,7 +63,11 @@ impl Sources {
     /// Zero if no session is current.
     pub fn digest(&self) -> u32 {
         let [a, b, c, d, ..] = Hash::of("current sessions", &self.0).0;
-        if self.0.is_empty() { 0 } else { u32::from_le_bytes([a, b, c, d]).max(1) }
+        if self.0.is_empty() {
+            0
+        } else {
+            u32::from_le_bytes([a, b, c, d]).clamp(1, Sources::NO_DIGEST - 1)
+        }
     }
 
     /// The keys with this prefix that have turned stale or fresh since `before`, though nobody wrote them.
