@@ -78,6 +78,18 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [guards-6: a telemetry client could stop a node from asking for health reports](in-0.4.0/guards-6-a-client-stopped-the-health-reports.md)
 - [week7-8: nobody ashore was warned of the end of a vessel's certificate](in-0.4.0/week7-8-a-vessels-certificate-ends-unseen.md)
 - [B28: a node with interests had a concern a whole period late](in-0.4.0/B28-a-concern-came-a-period-late.md)
+- [clients8-1: the MQTT bridge acknowledged retained readings and dropped them](in-0.4.0/clients8-1-retained-readings-were-dropped.md)
+- [Eight readings were missing after a broker was killed](in-0.4.0/readings-missing-after-a-broker-was-killed.md)
+- [clients8-5: a removal elsewhere untied a shared set from its bridge](in-0.4.0/clients8-5-a-removal-untied-a-set.md)
+- [clients8-6: an earlier removal wiped out an alarm that the plant had repeated](in-0.4.0/clients8-6-a-repeated-alarm-was-not-written.md)
+- [clients8-7: an alarm message with a timestamp was dropped](in-0.4.0/clients8-7-an-alarm-with-a-timestamp.md)
+- [clients8-8: a Sparkplug backlog passed for the present value](in-0.4.0/clients8-8-a-sparkplug-backlog.md)
+- [clients8-10: picked fields stayed good after `offline`, and turned bad after another field's change](in-0.4.0/clients8-10-fields-beside-other-messages.md)
+- [clients8-12: a resumed stream left a stale value as good](in-0.4.0/clients8-12-a-stream-resumed-amid-a-burst.md)
+- [leads7-16: an old or bad reading passed under `ts` or `status`](in-0.4.0/leads7-16-other-names-for-time-and-quality.md)
+- [An empty text replaced a number as good](in-0.4.0/an-empty-text-replaced-a-number.md)
+- [week7-7: after a restore, history called everything since the backup missing](in-0.4.0/week7-7-a-gap-back-to-the-backup.md)
+- [K19: a lost Sparkplug birth went unnoticed for an hour](in-0.4.0/k19-a-lost-birth-for-an-hour.md)
 
 ## Found in 0.3.0
 

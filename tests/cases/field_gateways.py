@@ -66,9 +66,10 @@ def prove_dead(site):
 
 
 class Link:
-    """A TCP link to the broker that can be cut. `alter` is given each MQTT packet from the broker."""
+    """A TCP link to the broker that can be cut. `alter` is given each packet from the broker, and `alter_up` to it."""
 
-    def __init__(self, site, alter=lambda packet: packet):
+    def __init__(self, site, alter=lambda packet: packet, alter_up=lambda packet: packet):
+        self.alter_up = alter_up
         self.at, self.to, self.alter = (f"{site.block}.203", 1883), site.broker_at, alter
         self.is_up, self.ends, self.listener = True, [], socket.create_server(self.at)
         threading.Thread(target=self.accept, daemon=True).start()
@@ -81,7 +82,7 @@ class Link:
                 continue
             far = socket.create_connection(self.to)
             self.ends += near, far
-            threading.Thread(target=self.carry, args=(near, far, lambda packet: packet), daemon=True).start()
+            threading.Thread(target=self.carry, args=(near, far, self.alter_up), daemon=True).start()
             threading.Thread(target=self.carry, args=(far, near, self.alter), daemon=True).start()
 
     @staticmethod

@@ -131,6 +131,18 @@ impl Chain {
         self.keys.get(key).is_some_and(|it| it.vouched.is_some())
     }
 
+    /// Whether this is the value that was last vouched for.
+    pub fn holds(&self, key: &str, value: &serde_json::Value) -> bool {
+        let vouched = self.keys.get(key).and_then(|it| it.vouched);
+        vouched.is_some_and(|it| it.0 == Vouched::register(value))
+    }
+
+    /// The date of a set's message that is `age` old by its own time, which the node does not keep.
+    pub fn backdate(&self, date: Date, age: Duration, now: Duration) -> Date {
+        let own = if self.age_max.is_zero() { date } else { now.checked_sub(age) };
+        date.min(own).filter(|it| !self.is_too_old(*it, now))
+    }
+
     /// Whether [`Chain::hear`] must be shown what the node has of this key from before.
     pub fn needs_earlier(&self, write: &Write, clock: Timestamp) -> bool {
         let link = self.keys.get(&write.update.key);

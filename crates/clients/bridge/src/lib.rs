@@ -33,7 +33,7 @@ pub use self::notebook::Notebook;
 pub use self::owed::Owed;
 pub use self::reports::Reporter;
 pub use self::turbines::{FleetIsolation, LOOK_EVERY, State, TurbineState, View, Watch, turbines};
-pub use self::writer::{Change, Writer, check_texts};
+pub use self::writer::{Change, SetChange, Writer, check_texts};
 
 const RETRY: Duration = Duration::from_secs(1);
 const REMIND_EVERY: Duration = Duration::from_secs(60);

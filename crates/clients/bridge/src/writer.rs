@@ -21,6 +21,7 @@ use tidewatch_observed::state::Flaw;
 use tidewatch_observed::state::limits::{TEXT_BYTES_MAX, UNIT_BYTES_MAX};
 use tidewatch_observed::{STALE_AFTER, Value, WriteError};
 
+pub use self::sets::SetChange;
 use super::aside::Aside;
 use super::chain::{Date, Write};
 use super::session::Session;
@@ -54,10 +55,12 @@ pub enum Change {
         past: Vec<Update>,
         present: Update,
     },
-    /// All that the source has in a set.
-    Whole {
+    /// With the time and the quality that its source gave it, if any.
+    OfSet {
         key: String,
-        elements: BTreeSet<String>,
+        change: SetChange,
+        time: Option<Time>,
+        quality: Option<Quality>,
     },
     /// A message that should have had this key came without it.
     Absent(String),
@@ -298,16 +301,23 @@ impl Writer {
         let mut reached = None;
         for (change, date) in changes {
             reached = reached.max(date);
+            let change = match change {
+                Change::Update(it) | Change::Said(it) if self.blanks_a_number(&batch, &it) => {
+                    match it.source_time {
+                        Some(time) => Change::Failed(it.key, time),
+                        None => Change::Down(it.key),
+                    }
+                }
+                other => other,
+            };
             match change {
                 Change::Update(update) => dropped += self.add(&mut batch, Write { update, date }),
                 Change::Said(update) => dropped += self.add(&mut batch, self.hear(update, date)),
                 Change::Backfill { past, present } => {
                     dropped += self.backfill(&mut batch, past, &Write { update: present, date });
                 }
-                Change::Whole { key, elements } => {
-                    dropped += self.flush(&mut batch);
-                    let writes = self.make_whole(&key, &elements, date);
-                    dropped += writes.into_iter().map(|it| self.add(&mut batch, it)).sum::<i64>();
+                Change::OfSet { key, change, time, quality } => {
+                    dropped += self.change_set(&mut batch, (&key, change), (time, quality), date);
                 }
                 Change::Absent(key) => _ = batch.absent.insert(key),
                 Change::Missed(key) => dropped += self.add(&mut batch, marked(key, Quality::Stale)),
@@ -368,6 +378,20 @@ impl Writer {
         }
         let batch = &mut Batch::default();
         marks.into_iter().map(|it| self.add(batch, it)).sum::<i64>() + self.flush(batch)
+    }
+
+    /// An empty text is a value where the key holds texts. Elsewhere it is a source's way to say that it has none.
+    fn blanks_a_number(&self, batch: &Batch, Update { key, set, .. }: &Update) -> bool {
+        if !matches!(set, Some(Scalar(Value::Text(text))) if text.trim().is_empty()) {
+            return false;
+        }
+        let mut unsaved =
+            batch.writes.iter().rev().map(|it| &it.update).filter(|it| it.key == *key);
+        match unsaved.find_map(|it| it.set.as_ref()) {
+            Some(Scalar(last)) => !matches!(last, Value::Text(_)),
+            None if self.session().chain.holds(key, &json!(set)) => false,
+            None => self.value(key).is_some_and(|it| it.value.is_number() || it.value.is_boolean()),
+        }
     }
 
     fn hear(&self, update: Update, date: Date) -> Write {

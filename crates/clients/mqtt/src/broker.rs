@@ -48,6 +48,8 @@ const DRAINED_AFTER: Duration = Duration::from_secs(2);
 pub const KEEP_ALIVE: Duration = Duration::from_secs(5);
 /// A broker that is over its quota may answer pings, and leave a request unanswered for ever.
 const ANSWER_WAIT: Duration = KEEP_ALIVE.saturating_mul(2);
+/// Of the subscription that [fetches beside](Session::subscribe_and_fetch_beside) the lasting one.
+const FETCH_ID: usize = (1 << 28) - 1;
 const UNANSWERED: &str = "the broker has left a request unanswered";
 
 #[derive(Debug, Clone, Copy, clap::ValueEnum)]
@@ -197,7 +199,7 @@ impl Broker {
                 let Some(packet) = event.context("no connection to the broker").transpose() else {
                     continue;
                 };
-                let packet = packet.and_then(|it| awaited.follow(it));
+                let packet = packet.and_then(|it| awaited.follow(Backlog::excuse(&user, it)));
                 if matches!(packet, Ok(Packet::Asked)) {
                     continue;
                 }
@@ -252,7 +254,7 @@ impl Awaited {
             Packet::Subscribed { at_least_once: false } => {
                 bail!("the broker does not grant every subscription at QoS 1")
             }
-            Packet::Subscribed { .. } | Packet::Published { .. } => {
+            Packet::Subscribed { .. } | Packet::Fetched | Packet::Published { .. } => {
                 (self.count, self.since) = (self.count.saturating_sub(1), uptime());
             }
             Packet::Welcome(_) | Packet::Message(_) => self.since = uptime(),
@@ -269,9 +271,19 @@ struct Backlog {
     full_at: Mutex<Option<Duration>>,
     /// The broker has sent something since its user last looked.
     is_heard: AtomicBool,
+    /// The next subscription that the broker answers has asked for QoS 0.
+    is_fetching: AtomicBool,
 }
 
 impl Backlog {
+    fn excuse(backlog: &Weak<Backlog>, packet: Packet) -> Packet {
+        let is_fetch = |it: Arc<Backlog>| it.is_fetching.swap(false, Ordering::SeqCst);
+        match packet {
+            Packet::Subscribed { .. } if backlog.upgrade().is_some_and(is_fetch) => Packet::Fetched,
+            other => other,
+        }
+    }
+
     /// Waits for room, for as long as it has a user.
     fn admit(backlog: &Weak<Backlog>, packet: &Result<Packet>) {
         while let Some(Backlog { bytes, full_at, .. }) = backlog.upgrade().as_deref() {
@@ -331,6 +343,8 @@ pub enum Packet {
     Subscribed {
         at_least_once: bool,
     },
+    /// The answer to a subscription that only fetches. What the broker has granted does not matter.
+    Fetched,
     Published {
         refusal: Option<String>,
     },
@@ -413,11 +427,18 @@ pub struct Terms {
     /// A message has the retain flag if its publisher set it.
     pub keeps_flags: bool,
     pub id: Option<usize>,
+    /// Otherwise it is at QoS 0.
+    pub at_least_once: bool,
+}
+
+impl Terms {
+    /// All that MQTT 3.1.1 has.
+    const PLAIN: Terms = Terms { fetches: true, keeps_flags: false, id: None, at_least_once: true };
 }
 
 pub trait Requests {
     fn subscribe(&self, filters: Vec<String>) -> Result<()> {
-        self.subscribe_on(filters, Terms { fetches: true, keeps_flags: false, id: None })
+        self.subscribe_on(filters, Terms::PLAIN)
     }
     fn subscribe_on(&self, filters: Vec<String>, terms: Terms) -> Result<()>;
     fn unsubscribe(&self, filter: &str) -> Result<()>;
@@ -463,19 +484,35 @@ impl Session {
     }
 
     /// Where the protocol can, a message then has the retain flag if its publisher set it, in the queue too.
-    /// So what was retained before is fetched under an id, by a subscription that is replaced at once.
+    /// So what was retained before is fetched under an id, by a subscription that is replaced at once. A message
+    /// that is published in that moment may pass for a fetched one, so this is for users that heed both kinds.
     pub fn subscribe_as_published(&self, filters: Vec<String>) -> Result<()> {
         let fetches = !self.welcome.has_subscription_ids;
-        let lasting = Terms { fetches, keeps_flags: true, id: None };
+        let lasting = Terms { fetches, keeps_flags: true, ..Terms::PLAIN };
         if !fetches {
             // Some brokers keep the terms that a subscription had first.
             self.requests.subscribe_on(filters.clone(), lasting)?;
             let id = Some(rand::random_range(1..1 << 28));
             self.fetch_id.set(id);
-            let fetching = Terms { fetches: true, keeps_flags: false, id };
-            self.requests.subscribe_on(filters.clone(), fetching)?;
+            self.requests.subscribe_on(filters.clone(), Terms { id, ..Terms::PLAIN })?;
         }
         self.requests.subscribe_on(filters, lasting)
+    }
+
+    /// The same, for a user that ignores what is fetched. The lasting subscription never fetches, and the other has
+    /// filters of its own and QoS 0. So whatever takes an acknowledgement was published, whenever the link fails.
+    ///
+    /// It needs subscription ids, and must be the connection's first request.
+    pub fn subscribe_and_fetch_beside(&self, filters: Vec<String>) -> Result<()> {
+        let twins = filters.iter().filter_map(|it| Some(format!("{}+/#", it.strip_suffix('#')?)));
+        let twins = Vec::from_iter(twins);
+        self.fetch_id.set(Some(FETCH_ID));
+        self.backlog.is_fetching.store(true, Ordering::SeqCst);
+        let fetching = Terms { id: Some(FETCH_ID), at_least_once: false, ..Terms::PLAIN };
+        self.requests.subscribe_on(twins.clone(), fetching)?;
+        let lasting = Terms { fetches: false, keeps_flags: true, ..Terms::PLAIN };
+        self.requests.subscribe_on(filters, lasting)?;
+        twins.iter().try_for_each(|twin| self.requests.unsubscribe(twin))
     }
 
     /// Its subscriptions are not logged.
@@ -497,8 +534,16 @@ impl Session {
         full_at.take_if(|at| reached >= *at + DRAINED_AFTER).is_some()
     }
 
-    fn place(&self, message: Message) -> Message {
-        let Some(id) = self.fetch_id.get() else { return message };
+    /// `None` for a second copy of a message that the lasting subscription brings too.
+    fn place(&self, mut message: Message) -> Option<Message> {
+        let Some(id) = self.fetch_id.get() else { return Some(message) };
+        if id == FETCH_ID && message.subscription_id == Some(id) {
+            if message.id == 0 {
+                return message.retention.is_flagged().then_some(message);
+            }
+            // This broker sends one copy for both subscriptions.
+            message.subscription_id = None;
+        }
         let retention = match message.retention {
             fetched if message.subscription_id == Some(id) => fetched,
             // An earlier connection fetched it, and ended before it was acknowledged.
@@ -509,7 +554,7 @@ impl Session {
             untold => untold,
         };
         self.keeps_flags.update(|it| it || retention == Retention::Published);
-        Message { retention, ..message }
+        Some(Message { retention, ..message })
     }
 
     /// Returns once the broker has accepted it. It is for a session with no subscription.
@@ -537,10 +582,10 @@ impl Session {
         for packet in [first].into_iter().chain(self.packets.try_iter()).take(IN_FLIGHT_MAX) {
             self.backlog.release(&packet);
             match packet {
-                Ok(Packet::Message(message)) => messages.push(self.place(message)),
+                Ok(Packet::Message(message)) => messages.extend(self.place(message)),
                 Ok(Packet::Subscribed { .. }) => self.is_subscribed.set(true),
                 Ok(Packet::Published { .. }) => self.answers.update(|it| it + 1),
-                Ok(Packet::Welcome(_) | Packet::Asked | Packet::Alive) => {}
+                Ok(Packet::Welcome(_) | Packet::Asked | Packet::Alive | Packet::Fetched) => {}
                 Err(error) if messages.is_empty() => return Err(error),
                 // Those sent at QoS 0 won't come again, nor any if the broker has crashed.
                 Err(error) => self.failure.set(Some(error)),

@@ -34,6 +34,9 @@ impl Copies {
     /// The broker was [asked](super::enquiry), and retains this.
     pub fn note_retained(&mut self, stored: &Message) {
         let (topic, payload) = digests(stored);
+        if !self.0.contains_key(&topic) {
+            _ = self.date(stored, None);
+        }
         // One answer may be ahead of the topic's last message or behind it. Two alike show that unretained.
         if let Some(known) = self.0.get_mut(&topic)
             && known.shown.replace(payload) == Some(payload)

@@ -11,11 +11,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
-use tidewatch_api_types::{Kind, Quality, Reading, Update};
+use tidewatch_api_types::{Kind, Reading, Update};
 use tidewatch_bridge::{Change, LOOK_EVERY, Writer};
 use tidewatch_observed::state::dictionary::SHARED;
 
 use super::mapping::Null;
+use super::payload;
 
 /// For a node that started with the broker. One that is cut off must not hold up the news for days.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(60);
@@ -95,6 +96,5 @@ fn drop_shared(key: &str) -> Change {
 }
 
 fn at_best_uncertain(update: Update) -> Update {
-    let quality = update.quality.filter(|&it| it != Quality::Good).or(Some(Quality::Uncertain));
-    Update { quality, ..update }
+    Update { quality: payload::at_best_uncertain(update.quality), ..update }
 }

@@ -28,6 +28,11 @@ pub struct Enquiry {
 }
 
 impl Enquiry {
+    /// It first asks for all that is retained under these.
+    pub fn of(filters: Vec<String>) -> Enquiry {
+        Enquiry { due: filters.into_iter().collect(), ..Enquiry::default() }
+    }
+
     /// Call it in every round, if only with nothing.
     pub fn ask<'a>(
         &mut self,

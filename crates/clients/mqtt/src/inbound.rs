@@ -6,7 +6,8 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use tidewatch_bridge::{Change, Date, Writer, uptime};
+use tidewatch_api_types::Update;
+use tidewatch_bridge::{Change, Date, SetChange, Writer, uptime};
 
 use super::broker::{Broker, Delivery, Message, OnDisconnect, Retention};
 use super::copies::Copies;
@@ -17,6 +18,7 @@ use super::level::{Level, QUIET};
 use super::mapping::{self, Mapping, Null, Said};
 use super::replays::{Saved, Verdict};
 use super::sparkplug::Group;
+use super::subscriptions::Subscriptions;
 
 /// What tells the connection of `--map` from the bridge's others.
 pub const PURPOSE: &str = "in";
@@ -30,13 +32,14 @@ pub struct Notes {
     saved: Saved,
     laps: Laps,
     copies: Copies,
+    subscriptions: Subscriptions,
     /// How many connections in a row have had no probe back.
     unprobed: u32,
 }
 
 impl Notes {
-    pub fn new(saved: Saved, laps: Laps) -> Notes {
-        Notes { saved, laps, copies: Copies::default(), unprobed: 0 }
+    pub fn new(saved: Saved, laps: Laps, subscriptions: Subscriptions) -> Notes {
+        Notes { saved, laps, copies: Copies::default(), subscriptions, unprobed: 0 }
     }
 }
 
@@ -45,6 +48,8 @@ enum Due<'a> {
     /// With its date, and with the one that it has if it gives no time of its own.
     New(&'a Message, [Date; 2]),
     InDoubt(&'a Message),
+    /// It looks like an old retained one, and the bridge has not asked for that.
+    Unplaced(&'a Message),
     /// The broker has dropped some here.
     Break,
 }
@@ -58,18 +63,15 @@ pub fn save_messages(
     writer: &Writer,
     broker: &Broker,
     map: &[Mapping],
-    Notes { saved, laps, copies, unprobed }: &mut Notes,
+    Notes { saved, laps, copies, subscriptions, unprobed }: &mut Notes,
 ) -> Result<Infallible> {
     let session = broker.connect(PURPOSE, OnDisconnect::Queue)?;
     let (own, connected) = (broker.own_topic(), uptime());
     *unprobed = (*unprobed + 1) % 3;
     let is_probing = *unprobed != 0;
     let mut level = Level::new(broker, is_probing, writer.slack());
-    let filters = mapping::filters(map).into_iter().chain(level.filters()).collect();
-    match session.welcome.has_subscription_ids {
-        true => session.subscribe_as_published(filters)?,
-        false => session.requests.subscribe(filters)?,
-    }
+    let filters = mapping::filters(map);
+    let mut enquiry = Enquiry::of(subscriptions.make(&session, &filters, level.filters())?);
     level.cue(&session)?;
     if is_probing {
         session.be_ready_once_answered();
@@ -78,12 +80,12 @@ pub fn save_messages(
     saved.reconnect();
     laps.reconnect();
     copies.break_all();
-    let mut enquiry = Enquiry::default();
     let (mut doubts, mut has_unnumbered) = (Doubts::default(), false);
     loop {
         let (began, messages) = (uptime(), session.messages(QUIET));
         laps.hear_answers(&session);
-        let messages = messages?;
+        let mut messages = messages?;
+        messages.iter_mut().for_each(|it| subscriptions.place(&session, it));
         if messages.is_empty() && level.hear_nothing(&session, began)? {
             saved.end_queue();
         }
@@ -100,10 +102,14 @@ pub fn save_messages(
                 continue;
             }
             let dates = [level.date, copies.date(message, level.date)];
-            has_unnumbered |= message.id == 0;
+            let is_stored = message.retention == Retention::Stored;
+            has_unnumbered |= message.id == 0 && !is_stored;
+            // A fetch has ended by then, or else takes no acknowledgement.
+            let is_unasked =
+                message.id != 0 && (level.is_probed || session.welcome.has_subscription_ids);
             due.extend(match verdict {
                 // Saving it would put it after later ones.
-                _ if message.retention == Retention::Stored => None,
+                _ if is_stored => is_unasked.then_some(Due::Unplaced(message)),
                 Verdict::New => Some(Due::New(message, dates)),
                 Verdict::InDoubt => Some(Due::InDoubt(message)),
                 Verdict::Old => None,
@@ -116,6 +122,7 @@ pub fn save_messages(
         laps.pass(news.into_iter());
         if level.is_probed {
             *unprobed = 0;
+            subscriptions.confirm(&session, &filters);
         }
         saved.note_ahead();
         writer.apply_dated(due.iter().flat_map(|due| changes(writer, map, due, &mut doubts)));
@@ -156,6 +163,10 @@ fn changes(
     let (message, is_in_doubt, [date, untimed]) = match *due {
         Due::New(message, dates) => (message, false, dates),
         Due::InDoubt(message) => (message, true, [None; 2]),
+        Due::Unplaced(message) => {
+            let why = "the broker flags it as retained, so it may be of any age";
+            return vec![(Change::dropped(&message.topic, why), None)];
+        }
         Due::Break => return vec![(Change::Break, None)],
     };
     if !is_in_doubt {
@@ -174,13 +185,25 @@ fn changes(
         }
     };
     let change = |said| match said {
+        // No new message has the time of an old one.
+        Said::OfSet { time: Some(_), .. } if is_in_doubt => Vec::new(),
+        Said::OfSet { key, change, .. } if is_in_doubt => match change {
+            SetChange::Whole(elements) => weigh_whole(&key, elements),
+            SetChange::Insert(text) => {
+                doubts.weigh(writer, Update { key, insert: Some(text), ..Update::default() })
+            }
+            SetChange::Remove(text) => {
+                doubts.weigh(writer, Update { key, remove: Some(text), ..Update::default() })
+            }
+        },
+        Said::OfSet { key, change, time, quality } => {
+            vec![Change::OfSet { key, change, time, quality }]
+        }
         Said::Update(update) if is_in_doubt => doubts.weigh(writer, update),
         Said::Update(update) => vec![Change::Said(update)],
         Said::Null(null) if is_in_doubt => Vec::from_iter(weigh_null(null)),
         Said::Null(Null { key, time: Some(time) }) => vec![Change::Failed(key, time)],
         Said::Null(null) => vec![Change::Down(null.key)],
-        Said::Whole { key, elements } if is_in_doubt => weigh_whole(&key, elements),
-        Said::Whole { key, elements } => vec![Change::Whole { key, elements }],
         Said::Absent(key) => vec![Change::Absent(key)],
     };
     let dated = |change| match &change {

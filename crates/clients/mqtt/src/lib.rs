@@ -22,6 +22,8 @@ mod relay;
 mod replays;
 pub mod sparkplug;
 mod states;
+mod subscriptions;
+mod synonyms;
 mod turbines;
 mod v3;
 mod v5;
@@ -49,6 +51,7 @@ use self::mapping::Mapping;
 use self::ours::Ours;
 use self::outbound::Bookmark;
 use self::replays::Saved;
+use self::subscriptions::Subscriptions;
 use self::turbines::Isolations;
 
 const REGISTER_EVERY: Duration = Duration::from_secs(5);
@@ -154,7 +157,8 @@ fn open_notes(folder: &Path, fleet: Hash, bridge: &str) -> Result<(Notes, Sets)>
         let (saved, laps) = (Saved::open(&file("saved")), Laps::open(&file("milestone")));
         let (overflow, raised) =
             (Elements::open(&file("inserts"))?, Elements::open(&file("raised"))?);
-        Ok((Notes::new(saved, laps), Sets { overflow, raised }))
+        let subscriptions = Subscriptions::open(&file("subscriptions"));
+        Ok((Notes::new(saved, laps, subscriptions), Sets { overflow, raised }))
     };
     open().with_context(|| format!("--map can't keep its --notes in {}", folder.display()))
 }

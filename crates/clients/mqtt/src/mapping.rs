@@ -9,9 +9,11 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde_json::Value;
-use tidewatch_api_types::{Scalar, Time, Update};
+use tidewatch_api_types::{Quality, Scalar, Time, Update};
+use tidewatch_bridge::SetChange;
 
-use super::payload::{self, quality, time};
+use super::payload::{self, at_best_uncertain, quality, time};
+use super::synonyms;
 
 const TOPIC_BYTES_MAX: usize = 256;
 
@@ -21,10 +23,11 @@ pub enum Said {
     Update(Update),
     /// Its source has no value just now.
     Null(Null),
-    /// All that its source has in a set.
-    Whole {
+    OfSet {
         key: String,
-        elements: BTreeSet<String>,
+        change: SetChange,
+        time: Option<Time>,
+        quality: Option<Quality>,
     },
     /// The message has other fields, and not this one.
     Absent(String),
@@ -45,8 +48,9 @@ pub struct Mapping {
     value: String,
     /// Each saved to the topic's key followed by its pointer.
     fields: Vec<String>,
-    time: String,
-    quality: String,
+    /// Where none is given, the bridge looks under the [usual names](synonyms).
+    time: Option<String>,
+    quality: Option<String>,
     unit: String,
     /// The plant leaves out the fields that have not changed.
     is_by_exception: bool,
@@ -68,8 +72,8 @@ impl FromStr for Mapping {
             keys: keys.into(),
             value: "/value".into(),
             fields: Vec::new(),
-            time: "/timestamp".into(),
-            quality: "/quality".into(),
+            time: None,
+            quality: None,
             unit: "/unit".into(),
             is_by_exception: false,
         };
@@ -77,8 +81,8 @@ impl FromStr for Mapping {
             match part.filter(|(_, pointer)| pointer.starts_with('/')) {
                 Some(("value", pointer)) => mapping.value = pointer.into(),
                 Some(("field", pointer)) => mapping.fields.push(pointer.into()),
-                Some(("time", pointer)) => mapping.time = pointer.into(),
-                Some(("quality", pointer)) => mapping.quality = pointer.into(),
+                Some(("time", pointer)) => mapping.time = Some(pointer.into()),
+                Some(("quality", pointer)) => mapping.quality = Some(pointer.into()),
                 Some(("unit", pointer)) => mapping.unit = pointer.into(),
                 _ if part == Some(("absent", "unchanged")) => mapping.is_by_exception = true,
                 _ => {
@@ -114,10 +118,47 @@ impl Mapping {
         [(&self.value, key.into())].into_iter().chain(fields)
     }
 
+    /// When a message was measured, and how good it is.
+    fn terms(&self, object: &Value) -> (Result<Option<Time>>, Option<Quality>) {
+        let at = |pointer: &str| object.pointer(pointer).filter(|value| !value.is_null());
+        let is_picked =
+            |name: &str| self.picks("").any(|it| it.0[1..].split('/').next() == Some(name));
+        let fields = object.as_object().into_iter().flatten();
+        let others = fields.filter(|(name, value)| !value.is_null() && !is_picked(name));
+        let pointer = self.quality.as_deref().unwrap_or("/quality");
+        let mut said = at(pointer).or_else(|| in_any_case(object, pointer)).map(quality);
+        if said.is_none() && self.quality.is_none() {
+            said = synonyms::quality(others.clone());
+        }
+        match (at(self.time.as_deref().unwrap_or("/timestamp")), &self.time) {
+            (None, None) => match synonyms::time(others).transpose() {
+                Ok(time) => (Ok(time), said),
+                Err(_) => (Ok(None), at_best_uncertain(said)),
+            },
+            (value, _) => (value.map(time).transpose(), said),
+        }
+    }
+
+    /// `None` unless it has one verb, and no field that would make it a reading.
+    fn set_change(&self, object: &Value) -> Option<SetChange> {
+        let fields = object.as_object()?;
+        let mut verbs =
+            fields.iter().filter(|it| ["elements", "insert", "remove"].contains(&&**it.0));
+        let (verb, value) = verbs.next().filter(|_| verbs.next().is_none())?;
+        if fields.len() > 1 && self.picks("").any(|it| object.pointer(it.0).is_some()) {
+            return None;
+        }
+        Some(match &**verb {
+            "elements" => SetChange::Whole(BTreeSet::deserialize(value).ok()?),
+            "insert" => SetChange::Insert(value.as_str()?.into()),
+            _ => SetChange::Remove(value.as_str()?.into()),
+        })
+    }
+
     fn pick(&self, key: &str, object: &Value) -> Result<Vec<Said>> {
         let at = |pointer: &str| object.pointer(pointer).filter(|value| !value.is_null());
-        let source_time = at(&self.time).map(time).transpose()?;
-        let quality = at(&self.quality).or_else(|| in_any_case(object, &self.quality)).map(quality);
+        let (source_time, quality) = self.terms(object);
+        let source_time = source_time?;
         let unit = at(&self.unit).and_then(Value::as_str);
         let (mut said, mut absent) = (Vec::new(), Vec::new());
         for (pointer, key) in self.picks(key) {
@@ -132,7 +173,14 @@ impl Mapping {
                 absent.push(Said::Absent(key));
             }
         }
-        ensure!(!said.is_empty(), "the payload has none of the fields that its mapping picks");
+        let is_of_other_fields = self.is_by_exception
+            && !self.fields.is_empty()
+            && object.is_object()
+            && quality.is_none_or(|it| it == Quality::Good);
+        ensure!(
+            !said.is_empty() || is_of_other_fields,
+            "the payload has none of the fields that its mapping picks"
+        );
         said.append(&mut absent);
         Ok(said)
     }
@@ -162,19 +210,21 @@ pub fn keys(mappings: &[Mapping], topic: &str) -> Vec<String> {
 pub fn read(mappings: &[Mapping], topic: &str, payload: &[u8]) -> Result<Vec<Said>> {
     let (mapping, key) = find(mappings, topic)?;
     let value = parse(payload)?;
-    let only = |verb| value.as_object().filter(|object| object.len() == 1)?.get(verb);
-    if let Some(Ok(elements)) = only("elements").map(BTreeSet::deserialize) {
-        return Ok(vec![Said::Whole { key, elements }]);
+    if let Some(change) = mapping.set_change(&value) {
+        // An alarm is not dropped for a time that can't be read.
+        let (time, quality) = match mapping.terms(&value) {
+            (Ok(time), quality) => (time, quality),
+            (Err(_), quality) => (None, at_best_uncertain(quality)),
+        };
+        return Ok(vec![Said::OfSet { key, change, time, quality }]);
     }
-    let text = |verb| only(verb)?.as_str().map(String::from);
-    let update = match (text("insert"), text("remove")) {
-        (None, None) if value.is_object() || value.is_array() || is_no_value(&value) => {
-            return mapping.pick(&key, &value);
-        }
-        (None, None) => Update { key, set: Some(Scalar::deserialize(value)?), ..Update::default() },
-        (insert, remove) => Update { key, insert, remove, ..Update::default() },
-    };
-    Ok(vec![Said::Update(update)])
+    if value.is_object() || value.is_array() || is_no_value(&value) {
+        return mapping.pick(&key, &value);
+    }
+    // Such as a device's will, `offline`.
+    let absent = Vec::from_iter(mapping.picks(&key).skip(1).map(|it| Said::Absent(it.1)));
+    let update = Update { key, set: Some(Scalar::deserialize(value)?), ..Update::default() };
+    Ok([Said::Update(update)].into_iter().chain(absent).collect())
 }
 
 /// .NET writes `Quality` for `quality`. To miss that field would show a bad value as a sound one.
@@ -219,7 +269,11 @@ mod tests {
         let shown = |said| match said {
             Said::Update(update) => Some(json!(update)),
             Said::Null(it) => Some(json!({"null": it.key})),
-            Said::Whole { key, elements } => Some(json!({"key": key, "elements": elements})),
+            Said::OfSet { key, change, .. } => Some(match change {
+                SetChange::Whole(elements) => json!({"key": key, "elements": elements}),
+                SetChange::Insert(text) => json!({"key": key, "insert": text}),
+                SetChange::Remove(text) => json!({"key": key, "remove": text}),
+            }),
             Said::Absent(_) => None,
         };
         Some(
@@ -253,7 +307,9 @@ mod tests {
 
     #[test]
     fn a_payload_can_neither_pick_its_key_nor_add() {
-        for payload in [r#"{"insert": "a", "key": "fleet/x"}"#, r#"{"add": 1}"#, ""] {
+        let own = json!({"key": "p001/x", "insert": "a"});
+        assert_eq!(mapped("scada/x", r#"{"insert": "a", "key": "fleet/x"}"#), Some(own));
+        for payload in [r#"{"insert": "a", "remove": "b"}"#, r#"{"add": 1}"#, ""] {
             assert_eq!(mapped("scada/x", payload), None, "{payload}");
         }
     }
@@ -309,6 +365,38 @@ mod tests {
             said.iter().any(|it| matches!(it, Said::Absent(key) if key == "p/t/gas"))
         };
         assert_eq!(["", ";absent=unchanged"].map(is_absent), [true, false]);
+    }
+
+    #[test]
+    fn a_time_and_a_quality_are_found_under_their_usual_names_unless_the_mapping_names_them() {
+        let read_as = |more: &str, fields: &str| {
+            let mapping = format!("a/=p/{more}").parse().unwrap();
+            let said = read(&[mapping], "a/t", format!(r#"{{"value": 1, {fields}}}"#).as_bytes());
+            let Said::Update(it) = said.unwrap().remove(0) else { panic!("it is no reading") };
+            (it.source_time.is_some(), it.quality)
+        };
+        for name in ["ts", "Timestamp", "time", "SourceTimestamp", "measured_at", "t"] {
+            assert_eq!(read_as("", &format!(r#""{name}": 1799078400"#)), (true, None), "{name}");
+        }
+        for bad in [r#""status": "bad""#, r#""q": 24"#, r#""valid": false"#, r#""x": "Bad_Stale""#]
+        {
+            assert_eq!(read_as("", bad), (false, Some(Quality::Bad)), "{bad}");
+        }
+        for unclear in [r#""status": "hm""#, r#""status": 0"#, r#""ts": "noon""#] {
+            assert_eq!(read_as("", unclear), (false, Some(Quality::Uncertain)), "{unclear}");
+        }
+        assert_eq!(read_as("", r#""status": "OK", "site": "Baden", "count": 7"#), (false, None));
+        assert_eq!(read_as(";quality=/qq;time=/at", r#""status": "bad", "ts": 1"#), (false, None));
+        assert_eq!(read_as(";field=/status", r#""status": "bad""#), (false, None));
+    }
+
+    #[test]
+    fn a_message_of_other_fields_says_nothing_by_exception_unless_it_is_bad_or_plain() {
+        let map = ["a/=p/;field=/gas;absent=unchanged".parse().unwrap()];
+        assert!(read(&map, "a/t", br#"{"oil": 61}"#).unwrap().is_empty());
+        assert!(read(&map, "a/t", br#"{"oil": 61, "quality": "bad"}"#).is_err());
+        let said = read(&map, "a/t", b"offline").unwrap();
+        assert!(matches!(&said[..], [Said::Update(_), Said::Absent(key)] if key == "p/t/gas"));
     }
 
     #[test]

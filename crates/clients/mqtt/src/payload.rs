@@ -65,6 +65,10 @@ pub fn quality(value: &Value) -> Quality {
     }
 }
 
+pub fn at_best_uncertain(quality: Option<Quality>) -> Option<Quality> {
+    quality.filter(|&it| it != Quality::Good).or(Some(Quality::Uncertain))
+}
+
 /// Good, and nothing more. Other good codes say that a value is forced, or made up.
 pub fn is_plainly_good(value: &Value) -> bool {
     quality(value) == Quality::Good && value.as_i64().is_none_or(|code| code == 192)

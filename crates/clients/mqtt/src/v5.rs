@@ -103,7 +103,7 @@ impl Requests for AsyncClient {
                 true => RetainForwardRule::OnEverySubscribe,
                 false => RetainForwardRule::Never,
             },
-            ..Filter::new(it, QoS::AtLeastOnce)
+            ..Filter::new(it, if terms.at_least_once { QoS::AtLeastOnce } else { QoS::AtMostOnce })
         };
         let properties = SubscribeProperties { id: terms.id, user_properties: Vec::new() };
         Ok(self.try_subscribe_many_with_properties(filters.into_iter().map(filter), properties)?)

@@ -26,6 +26,9 @@ pub fn run(input: &[u8]) {
         let Packet::Publish(Publish { topic, payload, .. }) = packet else { continue };
         let topic = String::from_utf8_lossy(&topic);
         for said in mapping::read(&mappings, &topic, &payload).unwrap_or_default() {
+            if let Said::OfSet { key, .. } = &said {
+                assert_eq!(key.strip_prefix("p001/plant/"), topic.strip_prefix("scada/"));
+            }
             let Said::Update(update) = said else { continue };
             let Update { key, action } = update.try_into().expect("it has one action");
             assert_eq!(key.strip_prefix("p001/plant/"), topic.strip_prefix("scada/"));

@@ -3,15 +3,67 @@
 use std::collections::BTreeSet;
 use std::sync::MutexGuard;
 use std::thread;
+use std::time::Duration;
 
-use tidewatch_api_types::{Kind, Update};
+use tidewatch_api_types::{Kind, Quality, Time, Update};
 use tidewatch_observed::state::dictionary::SHARED;
 
-use super::{WhenFull, Writer};
+use super::{Batch, WhenFull, Writer, log_drop, marked};
 use crate::chain::{Date, Vouched, Write};
 use crate::{Backoff, RETRY, Sets, uptime};
 
+#[derive(Debug)]
+pub enum SetChange {
+    Insert(String),
+    Remove(String),
+    /// All that the source has in the set.
+    Whole(BTreeSet<String>),
+}
+
 impl Writer {
+    /// A message that is not good, or is dated before an earlier one, may raise an alarm and clears none. It marks
+    /// its set. Returns how many updates were dropped.
+    pub(super) fn change_set(
+        &self,
+        batch: &mut Batch,
+        (key, change): (&str, SetChange),
+        (time, quality): (Option<Time>, Option<Quality>),
+        mut date: Date,
+    ) -> i64 {
+        let update = Update { key: key.into(), ..Update::default() };
+        let insert = |text| Update { insert: Some(text), ..update.clone() };
+        let (mut flaw, mut dropped) = (quality.filter(|&it| it != Quality::Good), 0);
+        if let Some(time) = time {
+            let timed = Update { source_time: Some(time), ..update.clone() };
+            let is_overtaken = self.hear(timed, Some(Duration::ZERO)).date.is_none();
+            flaw = flaw.or(is_overtaken.then_some(Quality::Stale));
+            let age = jiff::Timestamp::now().duration_since(time.0).try_into().unwrap_or_default();
+            date = self.session().chain.backdate(date, age, uptime());
+        }
+        if flaw.is_some() || matches!(change, SetChange::Whole(_)) {
+            dropped += self.flush(batch);
+        }
+        let mut writes = match (change, flaw) {
+            (SetChange::Insert(text), None) => vec![self.hear(insert(text), date)],
+            (SetChange::Remove(text), None) => {
+                vec![self.hear(Update { remove: Some(text), ..update.clone() }, date)]
+            }
+            (SetChange::Whole(elements), None) => self.make_whole(key, &elements, date),
+            (SetChange::Insert(text), _) => vec![Write::undated(insert(text))],
+            (SetChange::Whole(all), _) => all.into_iter().map(insert).map(Write::undated).collect(),
+            (SetChange::Remove(_), _) => {
+                dropped +=
+                    log_drop(key, "a removal is not good, or is older than the last message");
+                Vec::new()
+            }
+        };
+        if let Some(flaw) = flaw {
+            self.session().chain.break_key(key);
+            writes.push(marked(key.into(), flaw));
+        }
+        dropped + writes.into_iter().map(|it| self.add(batch, it)).sum::<i64>()
+    }
+
     pub(super) fn sets(&self) -> Option<MutexGuard<'_, Sets>> {
         let WhenFull::Wait(sets) = &self.when_full else { return None };
         Some(sets.lock().expect("no holder panics"))
@@ -63,12 +115,7 @@ impl Writer {
 
     /// The writes that make the plant's part of a set these `elements`. Only the last has the date, so the
     /// set is not current half way.
-    pub(super) fn make_whole(
-        &self,
-        key: &str,
-        elements: &BTreeSet<String>,
-        date: Date,
-    ) -> Vec<Write> {
+    fn make_whole(&self, key: &str, elements: &BTreeSet<String>, date: Date) -> Vec<Write> {
         // Until it has caught up, the node may not know all of its own part.
         let date = date.filter(|_| !key.starts_with(SHARED) || self.has_caught_up());
         let shown = self.value(key);
@@ -96,8 +143,9 @@ impl Writer {
             }
             false => own.difference(elements).map(remove).collect(),
         };
-        let is_kept = is_current && !updates.iter().any(|it| it.vacate);
-        let is_there = |text: &String| is_kept && own.contains(text) && held.contains(text);
+        // A shared set's copy may be another member's, or be under a removal that is still on its way here.
+        let is_there =
+            |text: &String| is_current && !key.starts_with(SHARED) && held.contains(text);
         let new = elements.iter().filter(|text| !is_there(text)).cloned();
         updates.extend(new.map(|text| Update { insert: Some(text), ..update.clone() }));
         match date {

@@ -25,6 +25,8 @@ pub struct Metrics {
     relies_on_aliases: bool,
     /// A requested birth has given these aliases.
     pub is_confirmed: bool,
+    /// Some data was dated before a value that it replaced.
+    pub has_gone_back: bool,
 }
 
 struct Declared {
@@ -33,6 +35,8 @@ struct Declared {
     unit: String,
     /// Its last reading that was not historical.
     live: Option<Update>,
+    /// The latest time of such a reading, but never ahead of the bridge's clock.
+    reached: Option<Time>,
 }
 
 /// What one payload has led to so far.
@@ -73,8 +77,14 @@ impl Terms {
 impl Metrics {
     pub fn born(keys: String, birth: &Payload, changes: &mut Vec<Change>) -> Metrics {
         let (declared, aliases) = Default::default();
-        let mut metrics =
-            Metrics { keys, declared, aliases, relies_on_aliases: false, is_confirmed: true };
+        let mut metrics = Metrics {
+            keys,
+            declared,
+            aliases,
+            relies_on_aliases: false,
+            is_confirmed: true,
+            has_gone_back: false,
+        };
         metrics.take(birth, true, changes);
         metrics
     }
@@ -222,8 +232,10 @@ impl Metrics {
         let declares = pass.is_birth && !(terms.is_historical && self.declared.contains_key(name));
         if declares {
             let datatype = DataType::try_from(metric.datatype() as i32).unwrap_or_default();
-            self.declared
-                .insert(name.into(), Declared { datatype, unit: String::new(), live: None });
+            self.declared.insert(
+                name.into(),
+                Declared { datatype, unit: String::new(), live: None, reached: None },
+            );
         }
         let Some(declared) = self.declared.get_mut(name) else {
             let folder = format!("{name}/");
@@ -269,7 +281,16 @@ impl Metrics {
                 return Ok(());
             }
         };
-        let (source_time, quality) = (terms.source_time(), Some(quality));
+        let (source_time, mut quality) = (terms.source_time(), Some(quality));
+        if let Some(Time(time)) = source_time.filter(|_| !terms.is_historical) {
+            // It is from a backlog, or its clock was set back, and nothing tells which.
+            if declared.reached.is_some_and(|it| time < it.0) {
+                quality = quality.map(|own| worse(own, Quality::Stale));
+                self.has_gone_back = true;
+            } else {
+                declared.reached = Some(Time(time.min(jiff::Timestamp::now())));
+            }
+        }
         let update = Update { key, set, source_time, quality, unit, ..Update::default() };
         check_texts(&update)?;
         if terms.is_historical {

@@ -44,6 +44,10 @@ const GAPS_MAX: u8 = 3;
 const CALM: Duration = Duration::from_secs(30);
 /// Data does not name its birth, so one that was lost with no gap in the numbers shows only by the next.
 const ALIASES_LIFE: Duration = Duration::from_secs(3600);
+/// One lost birth leaves no gap only between a birth and its first data. If those are further apart than this,
+const BIRTH_UNSEEN_MIN: Duration = Duration::from_secs(1);
+/// the aliases are relied on only for this long.
+const EXPOSED_ALIASES_LIFE: Duration = Duration::from_secs(60);
 
 /// Far more than a platform has. They bound what rubbish can make a bridge remember.
 const EDGES_MAX: usize = 1000;
@@ -82,6 +86,10 @@ struct Edge {
     answer_wait: Option<Duration>,
     /// When its aliases were first found to be relied on.
     aliased_since: Option<Instant>,
+    /// When the last of its births came, until data follows.
+    born_at: Option<Instant>,
+    /// There was time for another birth before that data.
+    is_exposed: bool,
     lasting: Lasting,
 }
 
@@ -122,7 +130,10 @@ impl Edge {
         }
         self.wants_birth |=
             self.answer_wait.is_none() && self.born.values().any(Metrics::wants_confirming);
-        self.wants_birth |= self.aliased_since.take_if(|at| now >= *at + ALIASES_LIFE).is_some();
+        let life = if self.is_exposed { EXPOSED_ALIASES_LIFE } else { ALIASES_LIFE };
+        if self.aliased_since.take_if(|at| now >= *at + life).is_some() {
+            (self.wants_birth, self.is_exposed) = (true, false);
+        }
         let wait = if self.wants_birth { Some(REBIRTH_EVERY) } else { self.answer_wait };
         wait.is_some_and(|wait| self.lasting.last_asked.is_none_or(|at| now >= at + wait))
     }
@@ -292,10 +303,14 @@ impl Group {
         let is_placed = kind != "DBIRTH" || edge.own().is_some();
         ensure!(is_placed, "its edge node's birth was not seen, and is asked for");
         if kind.ends_with("DATA") {
+            edge.is_exposed |=
+                edge.born_at.take().is_some_and(|at| at.elapsed() > BIRTH_UNSEEN_MIN);
             let metrics = edge.born.get_mut(&device);
             edge.wants_birth |= metrics.is_none();
             let metrics = metrics.context("its birth was not seen, and is asked for")?;
             edge.wants_birth |= !metrics.update(&payload, &mut changes);
+            // A birth gives the present values. But an edge node may send old ones behind each.
+            edge.wants_birth |= metrics.has_gone_back && !edge.was_asked_for;
             return Ok(changes);
         }
         // A birth too ends the life before it, and may not name all the same metrics.
@@ -304,6 +319,7 @@ impl Group {
         if kind.ends_with("BIRTH") {
             ensure!(edge.born.len() <= DEVICES_MAX, "it has {DEVICES_MAX} devices already");
             let was_asked_for = edge.was_asked_for;
+            edge.born_at = Some(Instant::now());
             let mut metrics = Metrics::born(keys, &payload, &mut changes);
             if self.digests.len() >= METRICS_MAX {
                 self.digests.clear();

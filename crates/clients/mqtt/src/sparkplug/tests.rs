@@ -174,6 +174,14 @@ fn a_birth_is_asked_for_until_it_comes_and_aliases_are_not_trusted_for_ever() {
 }
 
 #[test]
+fn aliases_are_checked_within_a_minute_if_a_birth_may_have_been_lost_before_the_first_data() {
+    let (mut group, now) = (group(), Instant::now());
+    group.edges.get_mut("e").unwrap().born_at = Some(now - BIRTH_UNSEEN_MIN * 2);
+    hear(&mut group, "NDATA/e", 0, &[by_alias(1, IntValue(1))]);
+    assert_eq!([0, 59, 60].map(|s| group.rebirths(now + Duration::from_secs(s)).len()), [0, 0, 1]);
+}
+
+#[test]
 fn data_of_another_type_than_its_alias_has_is_not_saved_and_asks_for_a_birth() {
     let moved = Metric { name: None, ..declare("", 1, DataType::Double, DoubleValue(0.5)) };
     let mut group = group();
@@ -203,6 +211,21 @@ fn history_is_saved_and_the_live_value_stands() {
     let old = Metric { is_historical: Some(true), ..by_alias(1, IntValue(3)) };
     let saved = ["p/wind/e/t 3 Good", "p/wind/e/t 5 Good"];
     assert_eq!(hear(&mut group(), "NDATA/e", 0, &[old]), saved);
+}
+
+#[test]
+fn data_from_before_a_later_value_is_stale_and_asks_for_one_birth() {
+    let at = |ms, metric| [Metric { timestamp: Some(ms), ..metric }];
+    let gas = |value| declare("gas", 1, DataType::Int8, IntValue(value));
+    let (mut group, now) = (Group::new("p", "wind"), Instant::now());
+    for (turn, asked) in [(0, 1), (1, 0)] {
+        hear(&mut group, "NBIRTH/e", 0, &at(9000, gas(90)));
+        for (seq, ms, quality) in [(1, 1000, "Stale"), (2, 2000, "Stale"), (3, 9000, "Good")] {
+            let saved = hear(&mut group, "NDATA/e", seq, &at(ms, gas(2)));
+            assert_eq!(saved, [format!("p/wind/e/gas 2 {quality}")]);
+        }
+        assert_eq!(group.rebirths(now + REBIRTH_EVERY * turn).len(), asked);
+    }
 }
 
 #[test]
