@@ -22,6 +22,7 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [operator-7: a refounding dropped each NOT isolated that had ended unacknowledged](in-0.4.0/operator-7-a-refounding-dropped-ended-alarms.md)
 - [week7-2: a live string was paged as ended, and no page named the live turbine](in-0.4.0/week7-2-a-live-string-was-paged-as-ended.md)
 - [leads7-15, K28: a lock that was on a turbine with no report for under a second could page nobody](in-0.4.0/leads7-15-a-lock-of-under-a-second.md)
+- [console-control-2: people whom the muster had on a turbine counted for nothing in its alarms](in-0.4.0/console-control-2-sighted-people-raised-no-alarm.md)
 - [console-control-8: an unacknowledged NOT isolated had no banner once it had ended](in-0.4.0/console-control-8-no-banner-for-an-ended-alarm.md)
 - [guards-5: many stops of a large group held up a NOT isolated for 20 s](in-0.4.0/guards-5-many-stops-held-up-a-not-isolated.md)
 - [K30: after a power cut of the fleet, nobody was told that crews might be overdue](in-0.4.0/K30-overdue-after-a-power-cut.md)

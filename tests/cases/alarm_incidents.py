@@ -229,6 +229,23 @@ def acknowledgement_of_a_dark_vessel_at_one_node_stops_every_node_until_it_goes_
     return bool(is_quiet and is_paged), f"the signature stopped all: {is_quiet}. {paging()} page for the second time"
 
 
+@case
+def not_isolated_pages_for_people_who_were_seen_on_the_turbine_with_no_lock(site: Site) -> Verdict:
+    first_week.found(site)
+    notify(site, (receiver := Receiver(site)).url)
+    do(site, "lockout T042 @sam", "transfer ada bo --to T042 @sam", "isolated T042 --no-longer")
+    if not within(30, lambda: not quiet(site)):
+        return False, f"{quiet(site)} page nobody"
+    alarm = receiver.await_event("raised")["alarm"]
+    listed = [it["people"] for it in site.get("/v1/alarms", ROOM)["alarms"]]
+    acknowledge(site, alarm["id"])
+    is_quiet = within(30, lambda: len(quiet(site)) == len(site.nodes))
+    do(site, "transfer ada bo --to v001 @sam")
+    receiver.await_event("ended")
+    holds = bool(is_quiet) and [alarm["people"]] == listed == [["ada", "bo"]]
+    return holds, f"the page said {alarm['summary']!r}, and after a signature {quiet(site)} are quiet"
+
+
 def processor_seconds(site: Site, node: str) -> float:
     with open(f"/proc/{site.running[node].pid}/stat") as stat:
         return sum(map(int, stat.read().rpartition(")")[2].split()[11:13])) / 100

@@ -16,11 +16,27 @@ use crate::standing::{Course, Evidence, Kept, Names, Standing, id_of, is_manned}
 /// What an alarm about an outage has in place of a turbine.
 pub(crate) const THE_FLEET: &str = "the fleet";
 
+/// For each turbine, the people whom the muster last saw there. They may have hung no lock.
+pub type Sighted = BTreeMap<String, BTreeSet<String>>;
+
+/// Each lockout on whose turbine people were last seen who have no lock on it, with those people.
+pub(crate) fn seen_without_locks<'a>(
+    ledger: &'a Ledger,
+    sighted: &'a Sighted,
+) -> impl Iterator<Item = (&'a Lockout, BTreeSet<String>)> {
+    sighted.iter().filter_map(|(turbine, people)| {
+        let (lockout, mut people) = (ledger.lockout_on(turbine)?, people.clone());
+        ledger.worksite(lockout).people().for_each(|it| _ = people.remove(it));
+        (!people.is_empty()).then_some((lockout, people))
+    })
+}
+
 /// By id. `unkept` is what [`Ledger::take_unkept_incidents`] has given since the last call.
 pub fn dangers<'a>(
     ledger: &Ledger,
     pending: impl Iterator<Item = &'a Proposal>,
     unkept: &[Incident],
+    sighted: &Sighted,
 ) -> BTreeMap<String, Standing> {
     let mut all = Dangers { ledger, by_id: BTreeMap::new() };
     unkept.iter().for_each(|it| _ = all.add(it, false));
@@ -32,7 +48,12 @@ pub fn dangers<'a>(
         open.extend((!incident.has_ended).then(|| id_of_cause(ledger, &incident.cause)));
     }
     // Only an entry opens or ends an incident. A cause may also come or go with the time, the register or the rules.
-    let barred = ledger.lockouts().filter_map(|it| ledger.barred(it)).map(Cause::Barred);
+    let seen = BTreeMap::from_iter(seen_without_locks(ledger, sighted).map(|it| (it.0.id, it.1)));
+    let barred = ledger.lockouts().filter_map(|it| match seen.contains_key(&it.id) {
+        true => ledger.barred_even_if_empty(it),
+        false => ledger.barred(it),
+    });
+    let barred = barred.map(Cause::Barred);
     let refused = ledger.unheeded().chain(ledger.refused_stops());
     for cause in barred.chain(refused.map(|(member, it)| Cause::Refused(member, it.clone()))) {
         let standing = match open.contains(&id_of_cause(ledger, &cause)) {
@@ -42,11 +63,15 @@ pub fn dangers<'a>(
         standing.has_ended = false;
         if let Cause::Barred(it) = cause {
             standing.reported.extend(it.reported);
+            standing.add_people(seen.get(&it.lockout));
         }
     }
     for report in pending.filter(|it| !ledger.is_spent(it)) {
-        let barred = ledger.would_retract(report);
-        barred.into_iter().filter(|it| is_manned(it)).for_each(|it| all.add_pending(it, report));
+        for lockout in ledger.would_retract(report) {
+            if is_manned(lockout) || seen.contains_key(&lockout.id) {
+                all.add_pending(lockout, report).add_people(seen.get(&lockout.id));
+            }
+        }
     }
     all.by_id
 }
@@ -85,7 +110,7 @@ impl Dangers<'_> {
     }
 
     /// A report counts while it is pending too: in a cut, those aboard can be told by no other node.
-    fn add_pending(&mut self, lockout: &Lockout, report: &Proposal) {
+    fn add_pending(&mut self, lockout: &Lockout, report: &Proposal) -> &mut Standing {
         let (ledger, request) = (self.ledger, report.request());
         let named = ledger.scope(request).turbine;
         let mark = match request.is_by_a_person() {
@@ -109,6 +134,7 @@ impl Dangers<'_> {
         if let Evidence::Incident(course) = &mut standing.evidence {
             course.pending.insert(mark);
         }
+        standing
     }
 }
 

@@ -17,7 +17,7 @@ mod summary;
 mod survey;
 
 pub use annunciator::Annunciator;
-pub use dangers::dangers;
+pub use dangers::{Sighted, dangers};
 pub use look::{Look, Sight, is_unsure};
 pub use standing::{Evidence, Facts, Names, Standing};
 pub use survey::{Describe, Survey, contact_with};

@@ -11,7 +11,7 @@ use tidewatch_ledger::{Incident, Ledger, Lockout, Mark};
 use tidewatch_node::presence::DARK_AFTER;
 use tidewatch_node::{Isolation, Node, RiskyLock, State};
 
-use crate::dangers::dangers;
+use crate::dangers::{Sighted, dangers};
 use crate::standing::{Evidence, Names, Standing, grants_aboard, id_of, is_manned};
 use crate::survey::{Describe, Survey};
 
@@ -50,7 +50,13 @@ pub struct Look {
 
 impl Look {
     /// To find out that the node is sure holds up its votes, so that is done only if it `must_be_sure`.
-    pub fn at(node: &mut Node, now: Now, must_be_sure: bool, describe: Describe) -> Look {
+    pub fn at(
+        node: &mut Node,
+        now: Now,
+        must_be_sure: bool,
+        sighted: Arc<Sighted>,
+        describe: Describe,
+    ) -> Look {
         let (happened, node) = (node.take_happenings(), &*node);
         let sight = match node.state(now) {
             State::Live if !must_be_sure || is_unsure(node, now) => Sight::Live,
@@ -60,8 +66,8 @@ impl Look {
         };
         let has_news = || !node.being_retracted().is_empty() || !node.pending_stops().is_empty();
         let mut standing = match sight == Sight::CatchingUp && !has_news() {
-            true => dangers(node.ledger(), [].into_iter(), &happened.incidents),
-            false => Survey::of(node, now, describe).by_id(node, &happened.incidents),
+            true => dangers(node.ledger(), [].into_iter(), &happened.incidents, &sighted),
+            false => Survey::of(node, now, sighted, describe).by_id(node, &happened.incidents),
         };
         happened.locks.iter().for_each(|it| add_lock(&mut standing, node.ledger(), it));
         Look {
@@ -81,7 +87,7 @@ impl Survey {
     /// A turbine's crews share an id. `unkept` is as for [`dangers`].
     pub fn by_id(&self, node: &Node, unkept: &[Incident]) -> BTreeMap<String, Standing> {
         let ledger = node.ledger();
-        let mut all = dangers(ledger, node.pending_reports(), unkept);
+        let mut all = dangers(ledger, node.pending_reports(), unkept, &self.sighted);
         all.extend(self.evacuations.iter().map(|it| it.standing()));
         for (alarm, grounds) in &self.alarms {
             let cause = match alarm.kind {

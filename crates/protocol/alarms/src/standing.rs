@@ -104,6 +104,10 @@ impl Names {
 }
 
 impl Standing {
+    pub(crate) fn add_people(&mut self, people: Option<&BTreeSet<String>>) {
+        Arc::make_mut(&mut self.names).people.extend(people.into_iter().flatten().cloned());
+    }
+
     /// It has ended, and the order has a signature for it.
     pub(crate) fn is_settled(&self) -> bool {
         let is_closed = |it: &Course| it.kept.as_ref().is_some_and(|it| it.closed.is_some());

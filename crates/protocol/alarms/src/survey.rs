@@ -7,6 +7,7 @@
 //! nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tidewatch_api_types::record::name;
 use tidewatch_api_types::{Alarm, AlarmKind, Contact, IsolationState, ProvingWarning, Time};
@@ -15,7 +16,7 @@ use tidewatch_ledger::{Astray, Hold, Ledger, Lockout, Mark, Stray, Unheeded, Wor
 use tidewatch_node::presence::Warning;
 use tidewatch_node::{Isolation, Node};
 
-use crate::dangers;
+use crate::dangers::{self, Sighted, seen_without_locks};
 use crate::evacuations::{Evacuation, evacuations};
 use crate::standing::{grants_aboard, is_manned};
 
@@ -26,6 +27,7 @@ pub type Describe = fn(&Ledger, &Lockout, Isolation) -> IsolationState;
 pub struct Survey {
     pub(crate) alarms: Vec<(Alarm, Grounds)>,
     pub(crate) evacuations: Vec<Evacuation>,
+    pub(crate) sighted: Arc<Sighted>,
 }
 
 /// What an alarm rests on.
@@ -43,7 +45,7 @@ pub fn contact_with(node: &Node, now: Now, member: MemberId) -> Contact {
 }
 
 impl Survey {
-    pub fn of(node: &Node, now: Now, describe: Describe) -> Survey {
+    pub fn of(node: &Node, now: Now, sighted: Arc<Sighted>, describe: Describe) -> Survey {
         let (ledger, isolation) = (node.ledger(), node.isolation(now));
         let of_lockouts =
             ledger.lockouts().flat_map(|it| raised(node, now, it, &isolation, describe));
@@ -52,10 +54,12 @@ impl Survey {
         let refusals = refusals.map(|(member, it)| refused(ledger, member, it));
         let mass_bars = ledger.mass_bars().map(|(member, all)| mass_bar(ledger, member, &all));
         let others = refusals.chain(mass_bars).map(|it| (it, Grounds::default()));
-        Survey {
-            alarms: of_lockouts.chain(strays).chain(others).collect(),
-            evacuations: evacuations(node),
-        }
+        let is_live =
+            |it| ledger.worksite(it).lockouts().any(|it| isolation(it) == Isolation::NotIsolated);
+        let seen =
+            seen_without_locks(ledger, &sighted).filter(|it| is_live(it.0)).map(seen_in_danger);
+        let alarms = seen.chain(of_lockouts).chain(strays).chain(others).collect();
+        Survey { alarms, evacuations: evacuations(node), sighted }
     }
 
     pub fn count(&self) -> usize {
@@ -75,6 +79,27 @@ impl Survey {
         let evacuations = self.evacuations.into_iter().map(Evacuation::into_alarm);
         self.alarms.into_iter().map(|it| it.0).chain(evacuations).collect()
     }
+}
+
+fn seen_in_danger((lockout, people): (&Lockout, BTreeSet<String>)) -> (Alarm, Grounds) {
+    let (turbine, people) = (lockout.turbine.clone(), Vec::from_iter(people));
+    let names = people.join(", ");
+    let facts = people.iter().map(Mark::of).collect();
+    let alarm = Alarm {
+        kind: AlarmKind::NotIsolated,
+        detail: format!(
+            "{turbine} is NOT isolated, and the muster last saw {names} on it, with no lock on."
+        ),
+        turbine,
+        lockout: Some(lockout.id),
+        crew: None,
+        people,
+        vessel: None,
+        stop: None,
+        member: None,
+        since: None,
+    };
+    (alarm, Grounds { is_barred: true, facts })
 }
 
 fn refused(ledger: &Ledger, member: MemberId, refused: &Unheeded) -> Alarm {

@@ -231,6 +231,11 @@ impl Ledger {
     /// Who is on this lockout's turbine, if anyone is and some part of its group is NOT isolated.
     pub fn barred(&self, lockout: &Lockout) -> Option<Barred> {
         lockout.crews().chain(lockout.locked_on()).next()?;
+        self.barred_even_if_empty(lockout)
+    }
+
+    /// The same, for a turbine on which people have been seen, whether or not the order has anyone there.
+    pub fn barred_even_if_empty(&self, lockout: &Lockout) -> Option<Barred> {
         let parts = || self.worksite(lockout).lockouts();
         let barred = Vec::from_iter(parts().filter(|it| it.is_barred()));
         (!barred.is_empty()).then(|| Barred {

@@ -18,8 +18,9 @@ pub async fn alarms(
     State(api): State<Api>,
     Query(staleness): Query<Staleness>,
 ) -> Result<Json<Alarms>, Problem> {
+    let sighted = api.pages.sighted.borrow().clone();
     let read = api.read(Tense::Past, staleness, move |node, status, now| {
-        let survey = Survey::of(node, now, isolation_state);
+        let survey = Survey::of(node, now, sighted.clone(), isolation_state);
         Ok((!is_unsure(node, now), status.as_of.into(), survey, node.incident_news()))
     });
     let (current, as_of, survey, news) = read.await?;

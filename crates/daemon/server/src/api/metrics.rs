@@ -63,8 +63,9 @@ pub async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse, Proble
     scrape.gauge("outdated", "1 if the fleet has left this release behind", is_outdated.into());
     scrape.gauge("rules", "The rules that the fleet judges by", vitals.rules.into());
     let is_live = vitals.status.state == tidewatch_node::State::Live;
+    let sighted = api.pages.sighted.borrow().clone();
     let alarms = api.node.with(move |node, now, _| {
-        let all = Survey::of(node, now, isolation_state);
+        let all = Survey::of(node, now, sighted, isolation_state);
         let is_current = is_live && !is_unsure(node, now);
         let isolation = node.isolation(now);
         let is_unknown = |it: &_| matches!(isolation(it), Isolation::Unknown { .. });

@@ -8,7 +8,7 @@ mod saved;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tidewatch_alarms::{Annunciator, Look};
+use tidewatch_alarms::{Annunciator, Look, Sighted};
 use tidewatch_api_types::RaisedAlarm;
 use tidewatch_ledger::{Decision, Request, SignedDeclaration, Topic};
 use tidewatch_storage::folder::Folder;
@@ -30,6 +30,8 @@ pub struct Pages {
     pub annunciator: watch::Sender<Annunciator>,
     /// Each client of the stream holds one of its receivers.
     pub followers: watch::Sender<()>,
+    /// As last read. It is kept up only while it may matter.
+    pub sighted: watch::Sender<Arc<Sighted>>,
     disk: Arc<Mutex<Saved>>,
     /// Held during a look, so that looks are noted in order.
     looking: Arc<tokio::sync::Mutex<()>>,
@@ -39,8 +41,8 @@ impl Pages {
     pub fn open(folder: &Folder) -> Pages {
         let (disk, saved) = Saved::open(&folder.data());
         let disk = Arc::new(Mutex::new(disk));
-        let (followers, looking) = Default::default();
-        Pages { annunciator: watch::Sender::new(saved), followers, disk, looking }
+        let (followers, sighted, looking) = Default::default();
+        Pages { annunciator: watch::Sender::new(saved), followers, sighted, disk, looking }
     }
 
     pub fn raised(&self) -> Vec<RaisedAlarm> {
@@ -60,9 +62,10 @@ impl Api {
         let Api { node, pages, .. } = self.clone();
         let look = tokio::spawn(async move {
             let _turn = pages.looking.lock().await;
-            let must_be_sure = pages.must_be_sure();
-            let look =
-                node.with(move |node, now, _| Look::at(node, now, must_be_sure, isolation_state));
+            let (must_be_sure, sighted) = (pages.must_be_sure(), pages.sighted.borrow().clone());
+            let look = node.with(move |node, now, _| {
+                Look::at(node, now, must_be_sure, sighted, isolation_state)
+            });
             let look = look.await?;
             pages.annunciator.send_if_modified(|it| it.note(&look));
             Ok(())
@@ -85,6 +88,7 @@ impl Api {
 pub async fn follow(api: Api) -> Result<(), Problem> {
     tokio::spawn(save(api.pages.clone()));
     tokio::spawn(follow_acknowledgements(api.clone()));
+    tokio::spawn(follow_sightings(api.clone()));
     let mut ordered = api.node.ordered();
     loop {
         api.look_at_alarms().await?;
@@ -117,6 +121,27 @@ async fn follow_acknowledgements(api: Api) {
             });
         }
         sleep(LOOK_EVERY).await;
+    }
+}
+
+/// The muster may be slow to read too. It is read at the start, and then only while a locked-out turbine is NOT isolated.
+async fn follow_sightings(api: Api) -> Result<(), Problem> {
+    let mut is_due = true;
+    loop {
+        if is_due && let Ok(found) = api.sighted_on_turbines().await {
+            let mut sighted = Sighted::new();
+            found.into_iter().for_each(|it| _ = sighted.entry(it.0).or_default().insert(it.1));
+            api.pages.sighted.send_replace(sighted.into());
+        } else if !is_due {
+            // People may move on before the next report.
+            api.pages.sighted.send_replace(Arc::default());
+        }
+        crate::chores::next_turn(LOOK_EVERY).await;
+        let has_bars = api.node.with(|node, _, _| {
+            node.ledger().lockouts().any(|it| it.is_barred())
+                || node.pending_reports().next().is_some()
+        });
+        is_due = has_bars.await?;
     }
 }
 

@@ -18,7 +18,8 @@ impl Pager {
         uptime: Duration,
         time: Timestamp,
     ) {
-        let (standing, era) = (dangers(ledger, pending.iter(), unkept), ledger.incident_era());
+        let (standing, era) =
+            (dangers(ledger, pending.iter(), unkept, &Default::default()), ledger.incident_era());
         let (proven, (heads, news)) =
             ((sight >= Sight::Live).then_some(uptime), Default::default());
         self.0.note(&Look { standing, sight, uptime, proven, time, heads, era, news });

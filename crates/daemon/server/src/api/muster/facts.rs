@@ -73,7 +73,6 @@ impl Api {
 
     /// The turbine, the person and the sighting's id, for everyone who may last have been seen on a turbine. It reads
     /// nothing of the order while no sighting names a turbine.
-    #[allow(dead_code)]
     pub(in crate::api) async fn sighted_on_turbines(
         &self,
     ) -> Result<Vec<(String, String, Hash)>, Problem> {
