@@ -267,10 +267,19 @@ impl Ledger {
         self.work.safeguards.as_mut().map(|it| &mut it.incidents)
     }
 
-    /// The lockouts that changed there, and those of their strings.
-    fn worksites_changed_at(&self, position: u64) -> BTreeMap<Hash, &Lockout> {
+    /// The lockouts that an entry has changed, and those of their strings.
+    fn worksites_changed_by(&self, entry: &Entry) -> BTreeMap<Hash, &Lockout> {
+        let is_changed = |it: &&Lockout| it.changed_at == entry.position;
+        let own = match entry.proposal.decision() {
+            // To go through all for each lockout of a flood would take seconds in every round.
+            Decision::Lockout { turbine } => {
+                Vec::from_iter(self.lockout_on(turbine).filter(is_changed))
+            }
+            _ if entry.refusal.is_some() => Vec::new(),
+            _ => self.lockouts().filter(is_changed).collect(),
+        };
         let mut changed = BTreeMap::new();
-        for lockout in self.lockouts().filter(|it| it.changed_at == position) {
+        for lockout in own {
             if !changed.contains_key(&lockout.id) {
                 changed.extend(self.other_parts(lockout).chain([lockout]).map(|it| (it.id, it)));
                 // Its turbine may have joined a string since that was locked out.
@@ -287,7 +296,7 @@ impl Ledger {
 
     /// For an entry that has just been carried out.
     pub(crate) fn note_incidents(&mut self, entry: &Entry) {
-        let changed = self.worksites_changed_at(entry.position);
+        let changed = self.worksites_changed_by(entry);
         let is_a_report = matches!(entry.proposal.decision(), Decision::Retraction(_));
         let mut causes = Vec::new();
         for mut barred in changed.values().filter_map(|it| self.barred(it)) {

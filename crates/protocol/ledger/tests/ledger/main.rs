@@ -8,6 +8,7 @@ mod fleet;
 mod forwards;
 mod groups;
 mod grown;
+mod incidents;
 mod isolation_reports;
 mod limits;
 mod lockouts;
