@@ -99,8 +99,11 @@ fn verify(file: &Path, genesis: &Path, rosters: Option<&Path>) -> Result<()> {
     );
     permit.verify(&crypto, known.clone())?;
     let roster = permit.roster(&crypto, known.clone())?;
-    let check =
-        permit::check_in(&text).filter(|it| permit.is_stamped(&crypto, &roster, it.0, it.1));
+    let check = permit::check_in(&text)?;
+    anyhow::ensure!(
+        check.is_none_or(|(check, stamp)| permit.is_stamped(&crypto, &roster, check, stamp)),
+        "no node signed its time to board, or what it says of the plant"
+    );
     let newest = Succession::follow_all(since, &crypto, known.clone())?;
     anyhow::ensure!(
         since.is_empty() || permit.is_still_attested(&known, &newest),

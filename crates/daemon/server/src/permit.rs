@@ -35,13 +35,25 @@ pub fn encode(mut permit: Permit, check: Check, stamp: Stamp) -> String {
 }
 
 /// What the first code in a text says of its check, as yet unverified. Release 0.4.0 stamped none.
-pub fn check_in(text: &str) -> Option<(Check, Stamp)> {
-    let mut fields = text.split(PREFIX).nth(1)?.split(':').skip(1);
-    let stamp = BASE32_NOPAD.decode(fields.next()?.as_bytes()).ok()?;
-    let board_by = fields.next()?.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok()?;
-    let (&[high, low, no_plant], signature) = stamp.split_first_chunk()?;
+pub fn check_in(text: &str) -> Result<Option<(Check, Stamp)>> {
+    let rest = text.split(PREFIX).nth(1).unwrap_or_default();
+    let code = rest.split(|it: char| !it.is_ascii_alphanumeric() && it != ':').next();
+    match Vec::from_iter(code.unwrap_or_default().split(':'))[..] {
+        [_, stamp, board_by, ..] => {
+            read_check(stamp, board_by).map(Some).context("the code is damaged")
+        }
+        _ => Ok(None),
+    }
+}
+
+fn read_check(stamp: &str, board_by: &str) -> Option<(Check, Stamp)> {
+    let stamp = BASE32_NOPAD.decode(stamp.as_bytes()).ok()?;
+    let (&[high, low, no_plant @ 0..=1], signature) = stamp.split_first_chunk()? else {
+        return None;
+    };
     let (by, signature) = (u16::from_be_bytes([high, low]), signature.try_into().ok()?);
-    let check = Check { board_by: Timestamp(board_by), no_plant_is_heard: no_plant == 1 };
+    let board_by = Timestamp(board_by.parse().ok()?);
+    let check = Check { board_by, no_plant_is_heard: no_plant == 1 };
     Some((check, Stamp { by: MemberId(by), signature: BlsSignature(signature) }))
 }
 

@@ -52,7 +52,11 @@ impl Apply {
         let ask = |terms: &Terms, Part { rows, whole_groups }: &Part| {
             rows.iter().for_each(|it| eprintln!("{}", print::plain(&it.to_string())));
             let changes = Changes { whole_groups: whole_groups.clone(), ..changes_of(rows) };
-            terms.propose(|_, _| Ok(json!({"kind": "register", "changes": changes}).into()))
+            terms.propose(|_, _| {
+                let present = super::latest(&terms.client()?)?.rows()?;
+                rows.iter().try_for_each(|it| it.ensure_unchanged(&held, &present))?;
+                Ok(json!({"kind": "register", "changes": changes}).into())
+            })
         };
         let outcome = match &parts[..] {
             [] => {

@@ -241,6 +241,19 @@ impl Difference {
         row.groups.iter().flatten().filter(is_new).collect()
     }
 
+    /// Fails if the register's row is no longer as it was `planned`. This one was filled in from that, so it would
+    /// put back whatever has changed since.
+    pub fn ensure_unchanged(&self, planned: &Amendment, present: &Amendment) -> Result<()> {
+        let is_it = |it: &Row| it.place() == (self.table, &self.name);
+        let cells = |held| Row::all_of(held).find(is_it).map(|it| it.cells());
+        ensure!(
+            cells(planned) == cells(present),
+            "someone else has changed {} since this command began",
+            self.label()
+        );
+        Ok(())
+    }
+
     pub fn is_missing(&self) -> bool {
         self.row.is_none()
     }

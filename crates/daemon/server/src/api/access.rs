@@ -72,6 +72,7 @@ pub async fn guard(
         }
     };
     let (is_read, headers) = (is_read(&head.method, head.uri.path()), head.headers.clone());
+    let is_a_boarding = is_read && !head.method.is_safe();
     let answer = next.run(Request::from_parts(head, body));
     let caller = api.limits.caller(token);
     let mut response = match token {
@@ -83,10 +84,15 @@ pub async fn guard(
         }
         Some(name) => {
             let answer = api.limits.in_turn(token, caller.run(answer)).await;
-            if began.elapsed() > HELD_BACK {
-                bearer_of(&api.tokens, &headers, need).await?;
+            let replacing = |it| if is_a_boarding { super::boarding::unanswered(it) } else { it };
+            // Its own refusal of the token says exactly which locks are on.
+            if began.elapsed() > HELD_BACK && answer.status() != StatusCode::UNAUTHORIZED {
+                bearer_of(&api.tokens, &headers, need).await.map_err(replacing)?;
             }
-            if need == Need::Vital { answer } else { api.limits.charge(name, answer).await? }
+            match need {
+                Need::Vital => answer,
+                _ => api.limits.charge(name, answer).await.map_err(replacing)?,
+            }
         }
         None => api.limits.in_turn(None, caller.run(answer)).await,
     };

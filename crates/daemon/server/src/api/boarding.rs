@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use futures_util::future::join_all;
 use tidewatch_api_types::{Boarding, Outcome, Permit, SignedLock};
 use tidewatch_fleet::{Hash, Now};
@@ -17,7 +17,7 @@ use tidewatch_node::{Isolation, Node};
 use tidewatch_storage::folder::tokens::Bearer;
 use tokio::time::{Instant, sleep};
 
-use super::access::Proposer;
+use super::access::{self, Proposer};
 use super::extract::{Json, Path, Query};
 use super::freshness::{Patience, Staleness, Tense, persist};
 use super::short_id::ShortId;
@@ -28,6 +28,7 @@ use crate::runtime::Stopped;
 const LOCKS_MAX: usize = 24;
 const NONE_HUNG: &str = "This request has hung no lock";
 const NONE_ON: &str = "No lock of this request is known to be on";
+const ANY_ON: &str = "Any lock of this request may be on";
 const USUAL_WAIT: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -52,6 +53,7 @@ pub async fn board(
     Proposer(bearer): Proposer,
     Path(given): Path<String>,
     Query(patience): Query<Patience>,
+    headers: HeaderMap,
     Json(Boarding { locks }): Json<Boarding>,
 ) -> Result<Json<Permit>, Problem> {
     drafts::carries_signatures(&bearer)?;
@@ -84,16 +86,18 @@ pub async fn board(
                 api.drafts.mark_as_early(&draft_of(lock)?).await?;
             }
         }
-        Ok::<_, Problem>(())
+        // It may have been revoked during the wait.
+        access::authenticate(&api.tokens, &headers).await.map(drop)
     };
     if let Err(problem) = prepare.await {
-        return Err(with(problem, &locks_on(&api, lockout, &people, NONE_HUNG).await?));
+        return Err(with(problem, &locks_on(&api, lockout, &people, NONE_HUNG).await));
     }
 
     let hanging = join_all(locks.into_iter().map(|lock| hang(&api, &bearer, lock, deadline)));
     let (proof, verdicts) = tokio::join!(api.prove_by(&bearer, deadline), hanging);
     let permit = async {
-        people.iter().zip(verdicts).try_for_each(|(person, it)| it.map_err(|it| of(person, it)))?;
+        let faults = people.iter().zip(verdicts).filter_map(|(who, it)| Some(of(who, it.err()?)));
+        faults.reduce(|first, next| with(first, &next.detail)).map_or(Ok(()), Err)?;
         proof?;
         await_report(&api, lockout, ReportStage::Final, deadline).await?;
         let lockout = lockout.to_string();
@@ -108,18 +112,13 @@ pub async fn board(
         }
     };
     match permit.await {
-        Err(problem) => Err(with(problem, &locks_on(&api, lockout, &people, NONE_ON).await?)),
+        Err(problem) => Err(with(problem, &locks_on(&api, lockout, &people, NONE_ON).await)),
         permit => permit,
     }
 }
 
 /// Which of these people's locks are on now. The request may be a repeat, so what it did itself says nothing.
-async fn locks_on(
-    api: &Api,
-    lockout: Hash,
-    people: &[String],
-    otherwise: &str,
-) -> Result<String, Problem> {
+async fn locks_on(api: &Api, lockout: Hash, people: &[String], otherwise: &str) -> String {
     let mut people = people.to_vec();
     let look = api.node.with(move |node, _, _| {
         let live = node.ledger().lockouts().find(|it| it.id == lockout);
@@ -127,10 +126,16 @@ async fn locks_on(
             .retain(|person| live.is_some_and(|it| it.locks.iter().any(|it| it.person == *person)));
         people.join(", ")
     });
-    Ok(match look.await? {
-        nobody if nobody.is_empty() => otherwise.into(),
-        some => format!("The locks of {some} were hung, and stay on until they take them off"),
-    })
+    match look.await {
+        Ok(nobody) if nobody.is_empty() => otherwise.into(),
+        Ok(some) => format!("The locks of {some} were hung, and stay on until they take them off"),
+        Err(Stopped) => ANY_ON.into(),
+    }
+}
+
+/// For a problem that takes the place of a boarding's own answer.
+pub(super) fn unanswered(problem: Problem) -> Problem {
+    with(problem, ANY_ON)
 }
 
 /// Whose lock it is, if it is a lock on this lockout.
@@ -231,7 +236,8 @@ async fn hang(
     let draft =
         api.limits.caller(Some(&bearer.name)).spawn(signing).await.map_err(|_| Stopped)??;
     let id = draft.decision.ok_or_else(|| Problem::invalid("the draft needs another signature"))?;
-    let record = decisions::await_verdict(api, id, Staleness { stale: true }, deadline).await?;
+    let record = decisions::await_verdict(api, id, Staleness { stale: true }, deadline).await;
+    let record = record.map_err(|it| with(it, &format!("The lock, {id}, may yet go on")))?;
     match record.status {
         Outcome::Final => Ok(()),
         Outcome::Pending => Err(Problem::unavailable(

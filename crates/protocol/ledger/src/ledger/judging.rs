@@ -584,7 +584,7 @@ impl Ledger {
             Act::Override { grant } => work.end(grant.id),
             Act::Register(amendment) => return work.amend(amendment, case).map(Effect::Work),
             &Act::SetTime { to } => {
-                return Ok(Effect::SetTime(Setting::of(to, case.request, case.time)));
+                return Ok(Effect::SetTime(Setting::of(to, case.request, case.time, case.edition)));
             }
             act => return self.membership.amended(act, before, case.time).map(Effect::Membership),
         };

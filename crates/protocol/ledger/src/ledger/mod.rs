@@ -333,6 +333,11 @@ impl Ledger {
         self.work.permitted(lockout)
     }
 
+    /// The position of the last resume, or 0.
+    pub fn resumed_at(&self) -> u64 {
+        self.work.resumed_at()
+    }
+
     /// Whether a passkey counts for it only if it is used on the signing page.
     pub fn needs_signing_page(&self, decision: &Decision) -> bool {
         self.work.needs_signing_page(decision, Edition::of(self.roster()))

@@ -41,6 +41,9 @@ impl Settings {
 /// A deadline that would come so long before its grant was set before the time went wrong.
 const WORK_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
 
+/// The clocks' alarm asks for the time to be set only when it is a little further off than this.
+const ERROR_TOLD_MIN: Duration = Duration::from_secs(30);
+
 /// What a motion sets the time to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Setting {
@@ -55,9 +58,10 @@ impl Setting {
     }
 
     /// Its node's clock tells how long the stewards took, unless that is as wrong as the fleet's time.
-    pub fn of(to: Timestamp, request: &Request, agreed: Timestamp) -> Setting {
+    pub fn of(to: Timestamp, request: &Request, agreed: Timestamp, edition: Edition) -> Setting {
         let Decision::Motion(approved) = &request.decision else { return Setting::at(to) };
-        let is_another = |it: Timestamp| it.since(agreed).max(agreed.since(it)) >= CLOCK_ERROR_MAX;
+        let least = if edition >= Edition::Rules9 { ERROR_TOLD_MIN } else { CLOCK_ERROR_MAX };
+        let is_another = |it: Timestamp| it.since(agreed).max(agreed.since(it)) >= least;
         let now = Some(request.intended(to))
             .filter(|it| (to..=approved.motion.lapses).contains(it) && is_another(*it));
         Setting { to, now: now.unwrap_or(to) }

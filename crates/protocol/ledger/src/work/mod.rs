@@ -339,6 +339,11 @@ impl Work {
         self.lockouts.respell_bars(next);
     }
 
+    /// The position of the last resume, or 0.
+    pub fn resumed_at(&self) -> u64 {
+        self.supplement.as_ref().map_or(0, |it| it.resumed_at)
+    }
+
     /// Nothing may last longer because the time has been set back.
     pub fn redate(&mut self, fall: Fall) {
         self.lockouts.redate(fall);
@@ -347,7 +352,11 @@ impl Work {
         self.annex.reports.redate(fall.to);
         self.ended_keys.redate(fall.to);
         self.restored.since = self.restored.since.map(|it| it.min(fall.to));
-        (self.offers, self.retakes, self.annex.keyed) = Default::default();
+        (self.offers, self.retakes) = Default::default();
+        if fall.edition < Edition::Rules9 {
+            self.annex.keyed.clear();
+        }
+        self.annex.keyed.values_mut().for_each(|it| *it = fall.to.min(*it));
     }
 
     /// For a change of the roster at `position`. With no register, any member can take an isolation

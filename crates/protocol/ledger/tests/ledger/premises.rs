@@ -131,6 +131,18 @@ fn a_revocation_ends_no_key_that_was_enrolled_after_it_was_signed() {
 }
 
 #[test]
+fn setting_the_time_lets_no_earlier_revocation_end_a_later_key() {
+    let mut fleet = Fleet::with(&founding());
+    let (mut revocation, _) = fleet.draft(3, Decision::Revoke { person: "ada".into() });
+    let (person, key) = ("ada".to_string(), public("new"));
+    fleet.decide(1, Decision::OfferKey { person: person.clone(), key: key.clone() }).unwrap();
+    fleet.ask(0, &["ada:new", "cat", "cy"], Decision::Enrol { person, key }).unwrap();
+    fleet.enact(tidewatch_ledger::Act::SetTime { to: fleet.time }).unwrap();
+    fleet.sign_as_person(3, "cat", &mut revocation);
+    assert_eq!(fleet.submit(3, revocation), Err(Refusal::Overtaken));
+}
+
+#[test]
 fn a_revocation_that_names_no_key_spares_a_later_key_under_rules_8_but_not_under_rules_7() {
     for is_under_rules_7 in [true, false] {
         let mut fleet = Fleet::with(&founding());

@@ -156,14 +156,15 @@ impl Node {
     }
 
     /// Tells whether a lockout's own turbine is known to be dead, and nothing holds it. A node that can save
-    /// nothing does not say so of one that has changed since.
+    /// nothing does not say so of one that has changed since, or that a resume may have freed.
     fn is_sound(&self, now: Now) -> impl Fn(&Lockout) -> bool {
         let held = self.pending().flat_map(|it| self.ledger().would_hold(it)).map(|it| it.id);
         let (held, isolation) = (BTreeSet::from_iter(held), self.isolation(now));
         move |lockout| {
+            let changed_at = lockout.changed_at.max(self.ledger().resumed_at());
             lockout.holds.is_empty()
                 && !held.contains(&lockout.id)
-                && self.log.failed_at.is_none_or(|saved| lockout.changed_at <= saved)
+                && self.log.failed_at.is_none_or(|saved| changed_at <= saved)
                 && isolation(lockout).allows_boarding()
         }
     }

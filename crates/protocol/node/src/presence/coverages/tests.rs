@@ -529,3 +529,17 @@ fn a_plants_false_contradicts_after_a_restart_unless_it_was_old_by_then() {
         assert_eq!(then, [counts, false]);
     }
 }
+
+#[test]
+fn where_the_ledger_does_not_guard_the_plant_no_person_retires_a_bridge_that_has_heard_it() {
+    for (ledger_guards_plant, doubt) in [(false, BRIDGE_SILENT), (true, None)] {
+        let mut platform = Platform::new();
+        platform.report("b", [confirming(7, NEXT)]);
+        platform.restart();
+        platform.now = 1000;
+        let giver = Giver::Person { ledger_guards_plant };
+        platform.coverages.give_report(at(platform.now), REPORT, (LOCKOUT, "T042"), giver);
+        platform.coverages.judged(REPORT, true);
+        assert_eq!(platform.doubt(), doubt);
+    }
+}

@@ -39,7 +39,8 @@ export function verifyPermit(text, rosters) {
   }
   const hasOtherText = text.replace(CODE, "").trim() !== "";
   const [{ 2: stamp, 3: boardBy }] = text.matchAll(CODE);
-  const check = stampedCheck(stamp, boardBy, { leaf, checkpoint, roster }) ?? { boardBy: null };
+  const check = stamp ? stampedCheck(stamp, boardBy, { leaf, checkpoint, roster }) : { boardBy: null };
+  if (!check) throw new Error("No node signed its time to board, or what it says of the plant.");
   return { turbine: leaf.turbine, ...leaf.boarding, time: leaf.time, position: leaf.position, hasOtherText, ...check };
 }
 
@@ -50,7 +51,7 @@ function stampedCheck(stamp, boardBy, { leaf, checkpoint, roster }) {
     const [member, isUnheard] = [bytes[0] * 256 + bytes[1], bytes[2] === 1];
     const text = new TextEncoder().encode(`${leaf.position}:${isUnheard}:${boardBy}`);
     const content = hash("permit check", Uint8Array.of(text.length), text);
-    const holds = isSigned([PERMIT_CHECK, checkpoint.height, content], [member], bytes.subarray(3), roster);
+    const holds = bytes[2] <= 1 && isSigned([PERMIT_CHECK, checkpoint.height, content], [member], bytes.subarray(3), roster);
     return holds ? { boardBy: Number(boardBy), plant_heard: !isUnheard } : null;
   } catch {
     return null;
