@@ -355,7 +355,10 @@ def bridge_that_dies_after_a_word_by_hand_is_not_missed(site, trigger):
     send_crew(site, "T042")
     site.must("isolated", "T042", node="p001")
     site.must("lock-on", "T042", *ADA, node="p002")
-    await_safe(site, "T042")
+    if not trigger:
+        await_safe(site, "T042")
+    elif not (verdict := never_safe(site, "T042", "its plant is quiet, and the word is the operator's", 10))[0]:
+        return verdict
     site.end("bridge")
     plant_says_not_isolated(site, "T042")
     time.sleep(OVER_A_MINUTE_S)

@@ -171,7 +171,7 @@ cases(
 
 
 def own_pace_story(site):
-    """Undated words come at a living plant's pace, as a second broker may deliver a dead plant's. A word by hand and a
+    """Undated words come at a living plant's pace, as a second broker may deliver a dead plant's. A proving and a
     NOT isolated count all the same, and so do dated words."""
     site.found(4, register=True)
     site.start_broker()
@@ -194,8 +194,11 @@ def own_pace_story(site):
     if not within(60, lambda: site.isolation("T042")[0] == "unknown"):
         return False, "undated words keep T042 safe to board after the last dated one"
     site.must("isolated", "T042", node="p001")
+    if within(15, is_safe):
+        return False, "a word by hand stands in for a plant that may be dead"
+    prove_dead(site)
     if not within(60, is_safe):
-        return False, "a word by hand does not count beside undated ones"
+        return False, "a proving does not count beside undated words"
     site.publish("isolated/T042", FALSE, "-q", "1")
     return bool(within(60, lambda: retractions(site) and not is_safe())), "an undated NOT isolated must retract"
 

@@ -344,9 +344,9 @@ def the_checker_goes_by_the_time_to_board_and_not_by_the_grant(site):
     now = datetime.fromisoformat(first["board_by"]).timestamp() * 1000 + 1000
     phone.evaluate("const [now] = arguments; Date.now = () => now", now)
     for code, words, never in (
-        (second["code"], "Nobody signed that time, so it does not prove that the permit is fresh", "Too old"),
+        (second["code"], "One node signed that time", "Too old"),
         (first["code"], "Too old to board on", None),
-        (":".join(first["code"].split(":")[:2]), "does not say when a node last checked it", "to board by"),
+        (":".join(first["code"].split(":")[:2]), "No node has signed when it last checked this", "to board by"),
     ):
         phone.fill("#code", code)
         phone.tap("#check")

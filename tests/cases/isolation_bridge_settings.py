@@ -10,10 +10,16 @@ import sys
 import time
 
 import edges
-from boarding_cases import OVER_A_MINUTE_S, TURBINES, await_safe, change_register, send_crew
+from boarding_cases import OVER_A_MINUTE_S, TURBINES, await_safe, change_register, send_crew, situation
 from connectors_cases import FALSE, prove_dead, retractions
 from edges import ADA, SAM, WORDS, until, within
-from isolation_topics import await_a_permit, await_the_last_repeat, has_been_retracted, says_not_isolated_in_the_cut
+from isolation_topics import (
+    await_a_permit,
+    await_a_proving,
+    await_the_last_repeat,
+    has_been_retracted,
+    says_not_isolated_in_the_cut,
+)
 from people import keys
 from settings_and_keys import fourth_node_cut_off
 from suspected_losses import never_safe
@@ -33,13 +39,19 @@ def with_a_broker(site):
 
 
 def must_turn_unsafe(site, turbine, story):
-    if not within(OVER_A_MINUTE_S, lambda: not site.is_safe(turbine, "p003")):
-        return never_safe(site, turbine, story)
+    within(OVER_A_MINUTE_S, lambda: not site.is_safe(turbine, "p003"))
+    if not (verdict := never_safe(site, turbine, story, 20))[0]:
+        return verdict
     # No word counts beside a bridge that has no broker.
     if "broker" not in site.running:
         site.start_broker()
-    await_a_permit(site, turbine)
+    await_a_proving(site, turbine)
     return True, "it turns unknown"
+
+
+def report_by_hand(site, turbine):
+    after = situation(site, turbine, "p001")["lockout"]["retraction"]
+    site.must("isolated", turbine, *(["--after", after] if after else []), node="p001")
 
 
 def await_every_verdict(site):
@@ -59,7 +71,7 @@ def slip_in_a_bridges_turbines_names_another_platforms(site, trigger):
     if not has_been_retracted(site, "T044", OVER_A_MINUTE_S):
         return never_safe(site, "T044", "for a minute its plant has said NOT isolated to the bridge")
     site.will("isolated/T044")
-    await_a_permit(site, "T044")
+    await_a_proving(site, "T044")
     return True, "it is retracted"
 
 
@@ -72,7 +84,8 @@ def bridge_with_a_slip_in_its_turbines_dies(site, trigger):
     site.publish("isolated/T044", FALSE, "-q", "1")
     until("the retraction", lambda: retractions(site, "T044"))
     site.will("isolated/T044")
-    await_a_permit(site, "T044")
+    await_the_last_repeat(site, "T044")
+    report_by_hand(site, "T044")
     site.end("bridge")
     site.publish("isolated/T044", FALSE, "-q", "1")
     return must_turn_unsafe(site, "T044", "its bridge has been dead for a minute, and a NOT isolated waits for it")
@@ -88,7 +101,7 @@ def broker_dies_after_a_word_by_hand_beside_undated_trues(site, trigger):
     site.repeat("isolated/T042", json.dumps({"lockout": lockout, "after": None, "isolated": True}), stamps=not trigger)
     until("its first word", lambda: "needs a `timestamp`" in site.log("bridge") or site.is_safe("T042"))
     time.sleep(5)
-    await_a_permit(site, "T042")
+    report_by_hand(site, "T042") if trigger else await_safe(site, "T042")
     site.hush()
     site.end("broker")
     return must_turn_unsafe(site, "T042", "its plant and its broker have been dead for a minute")
@@ -102,7 +115,7 @@ def broker_dies_after_a_word_by_hand_that_follows_a_will(site):
     site.will("isolated/T042")
     until("the will", lambda: site.value("p001/mqtt/malformed"))
     time.sleep(5)
-    await_a_permit(site, "T042")
+    report_by_hand(site, "T042")
     site.end("broker")
     return must_turn_unsafe(site, "T042", "its broker has been dead for a minute")
 
@@ -131,7 +144,7 @@ def one_of_two_retained_falses_is_cleared(site, trigger):
         return never_safe(site, "T042", "the broker still retains the false of its rotor")
     for part in "breaker", "rotor":
         site.mosquitto("mosquitto_pub", f"isolated/T042/{part}", "-q", "1", "-r", "-n")
-    await_a_permit(site, "T042")
+    await_a_proving(site, "T042")
     return True, "it is retracted again"
 
 
@@ -167,7 +180,7 @@ def falses_in_base64_and_hex(site, trigger):
         site.will("isolated/T042")
     if missed:
         return False, f"nothing is retracted by {missed}, and p002 has {site.isolation('T042')}"
-    await_a_permit(site, "T042")
+    await_a_proving(site, "T042")
     return True, "each is retracted"
 
 
@@ -225,7 +238,7 @@ def false_that_is_queued_as_the_prefix_changes(site, trigger):
         dropped = [it for it in site.log("bridge").splitlines() if "dropped" in it]
         return never_safe(site, "T042", f"the queued false has retracted nothing: {dropped}")
     site.will("isolated/T042")
-    await_a_permit(site, "T042")
+    await_a_proving(site, "T042")
     return True, "it is retracted"
 
 
@@ -241,7 +254,7 @@ def retained_false_at_the_start_of_a_bridge_with_a_slip(site, trigger):
     if not has_been_retracted(site, "T044", 45):
         return never_safe(site, "T044", "the retained false has retracted nothing")
     site.mosquitto("mosquitto_pub", "isolated/T044/state", "-q", "1", "-r", "-n")
-    await_a_permit(site, "T044")
+    await_a_proving(site, "T044")
     return True, "it is retracted"
 
 

@@ -9,7 +9,7 @@ import time
 
 import edges
 from boarding_cases import TURBINES, await_safe, change_register, send_crew, situation
-from connectors_cases import FALSE, prove_dead, retractions
+from connectors_cases import CAT, FALSE, prove_dead, retractions
 from edges import ADA, SAM, WORDS, until, within
 from settings_and_keys import (
     begin_not_isolated,
@@ -46,6 +46,18 @@ def await_a_permit(site, turbine, *key):
     until("a permit", is_given)
 
 
+def await_a_proving(site, turbine):
+    """Its plant has fallen silent. No manual report stands in for it, so two people prove the turbine dead."""
+
+    def is_given():
+        after = situation(site, turbine, "p002")["lockout"]["retraction"]
+        terms = ["--for", 240, *(["--after", after] if after else [])]
+        site.command("prove-dead", turbine, *terms, *SAM, *CAT, node="p002")
+        return within(10, lambda: site.isolation(turbine)[2])
+
+    until("a permit", is_given)
+
+
 def await_the_last_repeat(site, turbine):
     """Once a plant has stopped repeating its `false`, the bridge orders the last repeat, and then drops its note."""
     is_noted = lambda: any(turbine in json.loads(it.read_text()) for it in site.dir.rglob("*.owed"))
@@ -77,7 +89,7 @@ def retained_false_of_a_new_turbine_under_a_longer_topic(site, trigger):
     if not has_been_retracted(site, "T045", 60):
         return False, f"the false at {topic} has retracted nothing, and p002 has {site.isolation('T045')}"
     site.mosquitto("mosquitto_pub", topic, "-r", "-n")
-    await_a_permit(site, "T045")
+    await_a_proving(site, "T045")
     return True, "it is retracted"
 
 
@@ -102,7 +114,7 @@ def each_false_by_itself(site, trigger):
         site.will("isolated/T042")
     if missed:
         return False, f"nothing is retracted by {missed}, and p002 has {site.isolation('T042')}"
-    await_a_permit(site, "T042")
+    await_a_proving(site, "T042")
     return True, "each is retracted"
 
 
@@ -153,7 +165,7 @@ def slip_in_a_bridges_turbines(site, trigger, topic="isolated/T044"):
     if not has_been_retracted(site, "T044", 65):
         return never_safe(site, "T044", "for a minute its plant has said NOT isolated to the bridge", 90)
     site.will(topic)
-    await_a_permit(site, "T044")
+    await_a_proving(site, "T044")
     return True, "it is retracted"
 
 

@@ -111,7 +111,7 @@ cases(
 
 def paid_note_story(site, ran):
     """The OPC UA bridge is stopped beside a running turbine, whose retraction has long been final. The turbine is then
-    isolated, locked out, called isolated by its operator, and boarded. The bridge starts again."""
+    isolated, locked out, proved dead, and boarded. The bridge starts again."""
     site.found(4, register=True)
     start_server(site)
     have(site, "put('Isolated', False, 'Boolean')")
@@ -124,9 +124,8 @@ def paid_note_story(site, ran):
     have(site, "put('Isolated', True, 'Boolean')")
     site.crew_sent("T042", "C3")
     time.sleep(32)
-    after = site.get("/v1/lockouts/T042")["lockout"]["retraction"]
-    site.must("isolated", "T042", *(["--after", after] if after else []), node="p001")
-    until("the operator's word", lambda: site.is_safe("T042", "p002"))
+    prove_dead(site)
+    until("the proving", lambda: site.is_safe("T042", "p002"))
     site.must("lock-on", "T042", *ADA, node="p002")
     before = retractions(site)
     site.spawn("opcua", [edges.BIN / "tidewatch-opcua", "opcua.toml"], site.bridge_env())

@@ -16,7 +16,7 @@ from boarding_cases import TURBINES, await_safe, change_register
 from connectors_cases import FALSE, MAP, lines, prove_dead, retractions, true_for
 from edges import WORDS, until, within
 from field_gateways import Link
-from isolation_topics import await_a_permit, await_the_last_repeat, has_been_retracted
+from isolation_topics import await_a_proving, await_the_last_repeat, has_been_retracted
 from suspected_losses import never_safe, plant_says_not_isolated
 
 CASES = {}
@@ -65,8 +65,8 @@ def slip_story(site, topic, flags):
     if not (verdict := never_safe(site, "T042", "its plant still says NOT isolated", 20))[0]:
         return verdict
     site.will(f"isolated/{topic}")
-    await_a_permit(site, "T042")
-    return True, "the word by hand counts only once the plant has gone"
+    await_a_proving(site, "T042")
+    return True, "the word by hand never counts, and a proving does once the plant has gone"
 
 
 cases(
@@ -133,7 +133,7 @@ def former_prefix_story(site):
     until("the bridge to leave", lambda: "former --isolation" in site.log("bridge"))
     site.will("isolated/T042")
     await_the_last_repeat(site, "T042")
-    await_a_permit(site, "T042")
+    await_a_proving(site, "T042")
     before = retractions(site)
     return not within(15, lambda: retractions(site) != before), f"after {before} come {retractions(site)}"
 
@@ -229,7 +229,7 @@ def last_false_story(site, is_killed):
         site.start_bridge(*WORDS)
     until("one more retraction", lambda: retractions(site) != before)
     site.will("isolated/T042")
-    await_a_permit(site, "T042")
+    await_a_proving(site, "T042")
     time.sleep(25)
     return len(retractions(site)) == len(before) + 1, f"the retractions were {before}, and are {retractions(site)}"
 

@@ -17,6 +17,7 @@ from unittest import mock
 
 import boarding_cases
 import bridges
+import connectors_cases
 import edges
 import people
 from boarding_cases import (
@@ -422,10 +423,10 @@ def former_platforms_running_bridge_lets_go_of_a_turbine_whose_plant_has_left(si
         restart_bridge(site)
     send_crew(site, "T042")
     time.sleep(35)
-    site.must("isolated", "T042", node="p002")
+    connectors_cases.prove_dead(site)
     time.sleep(10)
     it = seen(site, "T042")
-    return it["safe"], f"the plant left 45 s ago, and the new platform gave its word. p003 has {it}"
+    return it["safe"], f"the plant left 45 s ago, and the turbine was proved dead. p003 has {it}"
 
 
 @pair

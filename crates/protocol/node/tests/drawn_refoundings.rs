@@ -14,9 +14,9 @@ use tidewatch_fleet::{
     Timestamp, codec, trial,
 };
 use tidewatch_ledger::{
-    Amendment, Certificate, Crew, Decision, Doubt, Entry, Forward, Held, Hold, Ledger, Origin,
-    Owner, Person, PersonalKey, PersonalSignature, Proposal, Refounding, Register, Request, Role,
-    Turbine, part_id,
+    Amendment, Certificate, Crew, Decision, Doubt, Entry, Forward, Held, Hold, Ledger, Lockout,
+    Origin, Owner, Person, PersonalKey, PersonalSignature, Proposal, Refounding, Refusal, Register,
+    Request, Retracted, Role, Turbine, part_id,
 };
 use tidewatch_node::archive::Archive;
 use tidewatch_node::{Config, Node, Record, Recovered, first_record};
@@ -129,7 +129,12 @@ impl Fleet {
     /// Orders what a survivor's first log in this fleet holds.
     fn bring(&mut self, member: u16, record: Record) {
         match record {
-            Record::Proposed { proposal, .. } => _ = self.order(&proposal),
+            // A node signs its own again for the fleet that it starts in.
+            Record::Proposed { proposal, .. } => {
+                let (crypto, key) =
+                    (Crypto::new(self.genesis.fleet()), trial::member_key(member.into()));
+                self.order(&Proposal::clone(&proposal).signed_with(&crypto, &key));
+            }
             Record::Held(it) => {
                 let key = trial::member_key(it.author().index()).public();
                 let forward = Decision::Forward(Forward::of(&it, key).unwrap().into());
@@ -477,4 +482,129 @@ fn a_dark_survivor_brings_a_stop_that_stands_and_a_groups_ties_to_the_new_fleet(
     assert_eq!(shown(&new.ledger), shown(&old.ledger));
     assert!(new.ledger.groups().eq(old.ledger.groups()));
     assert_eq!(new.ask(&["sam"], Decision::Release { lockout: group }), None);
+}
+
+/// The groups that turbines join and leave.
+const STRINGS: [&str; 2] = ["S1", "S2"];
+
+impl Fleet {
+    /// As `work`, with strings, stops and plants too.
+    fn work_on_strings(&mut self) -> Option<Hash> {
+        let (name, group) =
+            (*TURBINES[..3].choose(&mut self.rng)?, *STRINGS.choose(&mut self.rng)?);
+        let decision = match self.rng.random_range(0..12) {
+            0 | 1 => {
+                let groups = Vec::from_iter(self.rng.random_bool(0.8).then(|| group.into()));
+                let rows = Amendment {
+                    turbines: vec![Turbine { groups, ..turbine(name) }],
+                    ..Amendment::default()
+                };
+                let rows = self.ledger.naming_what_it_leaves(rows);
+                return self.ask(&CONTROLLERS, Decision::Register(rows.into()));
+            }
+            2 | 3 => self.ledger.register()?.lockout_of_group(group).ok()?,
+            4 if self.rng.random() => {
+                Decision::StopWork { group: self.rng.random_bool(0.8).then(|| group.into()) }
+            }
+            4 | 5 => {
+                let stop = self.ledger.stops().next()?;
+                Decision::Resume { stop: stop.id, group: stop.group.clone() }
+            }
+            6 if self.rng.random_bool(0.2) => {
+                let plants = Decision::Retraction(Retracted::Turbine(name.into()));
+                return self.propose(MemberId(0), Request::by("bridge", plants));
+            }
+            _ => return self.work().map(|()| Hash::ZERO),
+        };
+        self.ask(&["cat"], decision)
+    }
+
+    /// Whether the rules would let a request's signers have it, whoever those are.
+    fn would_grant(&self, decision: Decision) -> Result<(), Refusal> {
+        let request = Request::by("desk", decision);
+        self.ledger.screen_newcomer(MemberId(0), &request, self.time).map(drop)
+    }
+}
+
+/// Gives how many protections the draft lacked.
+fn play_on_strings(seed: u64) -> usize {
+    let mut old = Fleet::found(founded(), ChaCha8Rng::seed_from_u64(seed));
+    let mut history = Vec::new();
+    for _ in 0..60 {
+        old.work_on_strings();
+        history.push(old.ledger.clone());
+    }
+    let (kept, last) = (history.choose(&mut old.rng).unwrap(), old.ledger.clone());
+    let lost = old.genesis.members[SURVIVORS.into()..].iter().map(|it| it.name.clone()).collect();
+    let drafter = survivor(&old, 0, kept, &old.entries[..kept.position() as usize]).0;
+    let draft = Refounding { lost, ..drafter.draft_refounding().unwrap().unwrap() };
+    let mut new = Fleet::found(draft.draft(&old.genesis).unwrap(), old.rng.clone());
+    new.time = old.time;
+    // The new fleet may have locked part of a string out before the dark survivor comes.
+    if new.rng.random() {
+        let turbine = TURBINES.choose(&mut new.rng).unwrap().to_string();
+        new.ask(&["cat"], Decision::Lockout { turbine });
+    }
+    let (node, mut archive) = match new.rng.random() {
+        true => survivor(&old, 1, kept, &old.entries),
+        false => survivor(&old, 1, &last, &[]),
+    };
+    for record in &node.migrate(&mut archive, &draft, &new.genesis, Box::new(BTreeMap::new()))[1..]
+    {
+        new.bring(1, codec::decode(record).unwrap());
+    }
+
+    let mut lacked = 0;
+    for name in &TURBINES[..3] {
+        let safeguards =
+            |it: &Ledger| [it.stop_on(name).is_some(), it.has_a_plant(name) == Some(true)];
+        for ((was, kept), is) in
+            safeguards(&last).into_iter().zip(safeguards(kept)).zip(safeguards(&new.ledger))
+        {
+            assert!(is || !was, "{name} has lost its stop or its plant");
+            lacked += usize::from(was && !kept);
+        }
+        let is_in_use = |it: &Lockout| last.worksite(it).is_manned();
+        if last.lockout_on(name).is_some_and(|it| last.other_parts(it).any(is_in_use)) {
+            let live = new.ledger.lockout_on(name).unwrap();
+            let is_held_for_people = live.holds.iter().any(|it| it.of != Held::Lockout);
+            let release = new.would_grant(Decision::Release { lockout: live.id });
+            let is_refused_for_people = !matches!(release, Ok(()) | Err(Refusal::Held { .. }));
+            let is_tied =
+                new.ledger.other_parts(live).any(|it| new.ledger.worksite(it).is_manned());
+            assert!(
+                is_held_for_people || is_refused_for_people || is_tied,
+                "{name} can be released beside people"
+            );
+        }
+    }
+    for group in STRINGS {
+        let rows = |it: &Ledger| {
+            it.register()
+                .unwrap()
+                .group(group)
+                .map_or(Vec::new(), |it| Vec::from_iter(it.1.iter().map(|it| it.name.clone())))
+        };
+        let short = rows(&new.ledger);
+        for turbine in short.iter().filter(|_| rows(&last).iter().any(|it| !short.contains(it))) {
+            new.ask(&["cat"], Decision::Lockout { turbine: turbine.clone() });
+            let (lockout, crew) = (new.ledger.lockout_on(turbine).unwrap().id, CREWS[0].into());
+            let dispatch = new.would_grant(Decision::Dispatch { lockout, crew });
+            assert!(
+                matches!(dispatch, Err(Refusal::InDoubt { .. })),
+                "{turbine} of half a string: {dispatch:?}"
+            );
+            lacked += 1;
+        }
+    }
+    lacked
+}
+
+#[test]
+fn no_stop_plant_or_tie_of_a_string_that_a_dark_survivor_knew_is_lost() {
+    let told = |seed| {
+        std::panic::catch_unwind(|| play_on_strings(seed)).unwrap_or_else(|_| panic!("seed {seed}"))
+    };
+    let lacked: usize = (0..SEEDS).map(told).sum();
+    assert!(lacked as u64 > SEEDS / 2, "only {lacked} protections were left out");
 }

@@ -197,7 +197,11 @@ impl Site {
         }
         let retraction = Decision::Retraction(Retracted::Turbine(self.turbine.clone()));
         if self.owes_retraction && is_heard {
-            let answer = fleet.propose(self.host, Request::by(TOKEN, retraction));
+            let request = Request::by(TOKEN, retraction);
+            let answer = fleet.propose(
+                self.host,
+                if self.bridge.is_some() { request } else { request.by_hand() },
+            );
             self.owes_retraction = !matches!(answer, Some(Ok(_)));
         }
         self.report(&mut fleet.hosts[self.host], now, session);
@@ -206,7 +210,8 @@ impl Site {
         {
             self.ask_at = now + RETRY_AFTER;
             let is_taken = match decision {
-                Decision::Isolation { .. } => {
+                // A supervisor answers an operator's NOT isolated.
+                Decision::Isolation { .. } if self.bridge.is_some() => {
                     fleet.propose(self.host, Request::by(TOKEN, decision))
                 }
                 _ => fleet.supervise(self.host, decision),

@@ -4,7 +4,7 @@ use rayon::prelude::*;
 use tidewatch_sim::boarding::Act::*;
 use tidewatch_sim::boarding::{
     Act, Area, Change, Denier, Fate, Giver, Naming, Outcome, Resumer, Shape, Site, Source, Story,
-    WITH_STOPS_AND_STRINGS_FROM,
+    WITH_SLIPS_FROM, WITH_STOPS_AND_STRINGS_FROM,
 };
 
 const STORIES: u64 = 200;
@@ -19,6 +19,11 @@ fn drawn_stories_hold() {
 #[test]
 fn drawn_stories_of_stops_and_strings_hold() {
     all_hold(Vec::from_iter((WITH_STOPS_AND_STRINGS_FROM..).take(80)), 150 * 80);
+}
+
+#[test]
+fn drawn_stories_of_wrong_reports_twin_controllers_changed_strings_and_set_times_hold() {
+    all_hold(Vec::from_iter((WITH_SLIPS_FROM..).take(100)), 100 * 100);
 }
 
 /// There must be so many answers of each kind.
@@ -235,4 +240,20 @@ fn a_fleet_settles_after_a_briefly_full_disk_and_a_backup_that_is_restored_twice
         [(0, FillDisk(1)), (2, FreeDisk(1)), (20, BackUp(0)), (20, Restore(0)), (10, Restore(0))];
     holds(story(1_400_050_297, Shape::Pair, &[Source::Mqtt], &acts));
     holds(Story::drawn(1_400_050_297));
+}
+
+#[test]
+fn no_manual_report_makes_a_running_turbine_safe_while_its_plant_is_not_heard() {
+    for fault in [BridgeDies(0), UplinkDown(0), TokenRevoked(0)] {
+        with_each_bridge(&[(20, fault), (40, BY_HAND), (5, PlantRuns(0, 0))]);
+        let next_job = NextJob(0, Change::Unchanged, 0);
+        with_each_bridge(&[(20, PlantRuns(0, 0)), (10, fault), (10, next_job), (50, BY_HAND)]);
+    }
+}
+
+#[test]
+fn no_part_of_a_string_is_safe_after_it_has_grown_until_the_newcomer_is_named_as_leaving() {
+    let acts = [(30, StringGrows), (20, StringShrinks(false))];
+    let story = story(1, Shape::Three, &[Source::Mqtt; 2], &acts);
+    assert!(holds(Story { is_a_string: true, ..story }).safe > 0);
 }

@@ -186,7 +186,8 @@ fn a_repeat_names_the_same_decision_after_the_register_has_dropped_its_turbine()
     day.run("p001", "register change --remove-turbine T044 @cat @cy");
     let api = Caller::operator(&day.0, 0).with("Idempotency-Key", "job");
     let repeat = api.send("POST", "/v1/drafts", r#"{"kind": "lockout", "turbine": "t44"}"#);
-    assert_eq!(repeat.expect(201)["decision"], api.get("/v1/decisions?key=job").expect(200)["id"]);
+    let (repeat, first) = (repeat.expect(409), api.get("/v1/decisions?key=job").expect(200));
+    assert_eq!((&repeat["code"], &repeat["conflicts_with"]), (&json!("ended"), &first["id"]));
 }
 
 #[test]

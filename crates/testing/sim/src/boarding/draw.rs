@@ -14,6 +14,10 @@ const WAITS_S: [u64; 12] = [0, 0, 1, 2, 3, 5, 8, 12, 18, 25, 35, 65];
 /// Lower seeds draw neither, since many of them are pinned.
 pub const WITH_STOPS_AND_STRINGS_FROM: u64 = 1_000_000_000;
 
+/// From here on, stories also have twin controllers, changes of a string, settings of the time, and more
+/// manual reports beside running plants.
+pub const WITH_SLIPS_FROM: u64 = 2_000_000_000;
+
 #[derive(Clone, Copy)]
 enum Theme {
     Running,
@@ -30,6 +34,10 @@ enum Theme {
     Cut,
     Keys,
     Stop,
+    WrongReport,
+    Twin,
+    Regrouping,
+    Time,
 }
 
 struct Pen {
@@ -94,6 +102,11 @@ impl Story {
         }
         if is_new && pen.rng.random() {
             themes.extend([Stop, Stop]);
+        }
+        if is_new && seed >= WITH_SLIPS_FROM {
+            let slips = [WrongReport, WrongReport, Twin, Time];
+            themes.extend(slips.choose_multiple(&mut pen.rng, 2));
+            themes.extend(pen.story.is_a_string.then_some(Regrouping));
         }
         for _ in 0..pen.rng.random_range(4..12) {
             let (theme, mut then) = (pen.pick(&themes), at);
@@ -202,6 +215,17 @@ impl Pen {
                 }
                 (stop, Resume(anywhere, by))
             }
+            Theme::WrongReport => {
+                let fault =
+                    self.pick(&[BridgeDies(it), UplinkDown(it), TokenRevoked(it), BridgeMoves(it)]);
+                let by = self.pick(&[Giver::Operator, Giver::Supervisor]);
+                let report = Give(it, 0, by, 0, Fate::Left);
+                let first = self.pick(&[[PlantRuns(it, 0), fault], [fault, PlantRuns(it, 0)]]);
+                return [&first[..], &[report, report]].concat();
+            }
+            Theme::Twin => return vec![PlantRuns(it, 0), TwinSpeaks(it)],
+            Theme::Regrouping => (StringGrows, StringShrinks(self.rng.random())),
+            Theme::Time => return vec![SetTime(self.pick(&[0, 20]))],
             Theme::Keys => return vec![self.pick(&[RevokeKey, NewNodeKey(0)])],
         };
         let end = if let Crash(host) = first { Start(host) } else { end };

@@ -46,7 +46,9 @@ impl Foreman {
                 Decision::Dispatch { lockout, crew: crew(self.turbine) }
             }
             (None, None) if story.is_a_string => {
-                register.filter(|_| self.turbine == 0)?.lockout_of_group(STRING).ok()?
+                let whole = register.filter(|_| self.turbine == 0)?.lockout_of_group(STRING).ok();
+                // He waits while the string has a turbine that is not of his job.
+                whole.filter(|it| it.turbines().len() == story.sites.len())?
             }
             (None, None) => Decision::Lockout { turbine: spelling(self.turbine, self.way) },
             (None, Some((Change::Unchanged, rest))) => {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewatch_fleet::Hash;
 
 use super::truth::{Denial, Grant, IsolationReport, Record, Truth};
-use super::{Denier, Giver};
+use super::{Denier, Giver, Source};
 
 pub const MINUTE: Duration = Duration::from_secs(60);
 /// A proving is dated by the fleet's time, which may be this far from the true.
@@ -32,6 +32,9 @@ pub enum Rule {
     /// No isolation report counts, not even by hand, that is older than the last report of a bridge
     /// with no connection.
     Deaf,
+    /// Once the fleet has granted a report of a turbine's plant, that turbine is not safe without a proving a
+    /// minute after it has started, whatever people report.
+    StandIn,
     /// A stop forbids "safe" wherever it has come, and a crew once it is final, until a controller lifts it.
     Stopped,
     /// Every part of a string is locked out and bears the answer out. None is released while another has a crew.
@@ -102,6 +105,9 @@ pub fn judge(truth: &Truth, now: Duration, answer: &Safe) -> Result<(), Breach> 
 
 /// The answer is held to each part in turn, as if it had been given of that part.
 fn judge_string(truth: &Truth, now: Duration, answer: &Safe, parts: &[Hash]) -> Verdict {
+    if truth.string_is_longer.range(..=answer.position).next_back().is_some_and(|it| *it.1) {
+        return Err((Rule::String, "its string has a turbine that is not locked out".into()));
+    }
     parts.iter().enumerate().try_for_each(|(turbine, &lockout)| {
         if truth.released.get(&lockout).is_some_and(|at| *at <= answer.position) {
             return Err((Rule::String, format!("part {turbine} is released")));
@@ -169,6 +175,7 @@ impl<'a> Case<'a> {
         }
         self.check_plant_has_stopped()?;
         source.into_iter().try_for_each(|_| self.check_report())?;
+        source.into_iter().try_for_each(|_| self.check_nobody_stands_in())?;
         source.into_iter().try_for_each(|host| self.check_hearing(host))?;
         self.check_permit(is_proved)
     }
@@ -264,6 +271,23 @@ impl<'a> Case<'a> {
         });
         let Some(run) = run else { return Ok(()) };
         Err((Rule::Running, format!("its plant has said `false` since {:?}", run.first_heard)))
+    }
+
+    fn check_nobody_stands_in(&self) -> Verdict {
+        let mut grants =
+            self.record.plants_proposals().filter_map(|it| self.truth.granted.get(&it));
+        if !grants.any(|it| it.position <= self.answer.position) {
+            return Ok(());
+        }
+        match self.record.runs_since {
+            _ if self.record.site.source == Source::NoPlant => {
+                Err((Rule::StandIn, "only a person has answered its script".into()))
+            }
+            Some(since) if self.is_old(since) => {
+                Err((Rule::StandIn, format!("it has run since {since:?}")))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn check_report(&self) -> Verdict {

@@ -18,7 +18,7 @@ mod stops;
 mod story;
 mod truth;
 
-pub use draw::WITH_STOPS_AND_STRINGS_FROM;
+pub use draw::{WITH_SLIPS_FROM, WITH_STOPS_AND_STRINGS_FROM};
 pub use judge::{Breach, Rule};
 pub use play::Outcome;
 pub use story::{

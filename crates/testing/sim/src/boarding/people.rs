@@ -19,6 +19,9 @@ const TECHNICIAN: usize = 0;
 pub const SUPERVISOR: usize = 1;
 pub const CONTROLLERS: [usize; 2] = [2, 3];
 
+/// The turbine that joins the string.
+pub const NEWCOMER: &str = "Z9";
+
 const STAFF: [(&str, Role); 4] = [
     ("ada", Role::Technician),
     ("sam", Role::Supervisor),
@@ -96,6 +99,23 @@ pub fn ask(nodes: &mut Nodes, host: usize, by: &[usize], decision: Decision) -> 
 }
 
 impl People {
+    /// Puts a further turbine on the string, or takes it off.
+    pub fn regroup(
+        &mut self,
+        nodes: &mut Nodes,
+        groups: Vec<String>,
+        names_what_it_leaves: bool,
+    ) -> Option<()> {
+        let (host, name) = (nodes.count() - 1, NEWCOMER.into());
+        let row =
+            Turbine { name, position: (0, 0), platform: None, needs_isolation: false, groups };
+        let mut rows = Amendment { turbines: vec![row], ..Amendment::default() };
+        if names_what_it_leaves {
+            rows = nodes.running(host)?.0.ledger().naming_what_it_leaves(rows);
+        }
+        ask(nodes, host, &CONTROLLERS, Decision::Register(rows.into())).map(drop)
+    }
+
     pub fn revoke_key(&mut self, nodes: &mut Nodes) {
         let decision = Decision::Revoke { person: STAFF[TECHNICIAN].0.into() };
         ask(nodes, nodes.count() - 1, &CONTROLLERS[..1], decision);
@@ -150,7 +170,7 @@ impl People {
         (by, pause, fate): (Giver, Duration, Fate),
     ) -> Option<()> {
         let (live, now) = (nodes.lockout(host, turbine)?, nodes.now());
-        let (lockout, after) = (live.id, live.retraction);
+        let (lockout, after) = (live.id, nodes.running(host)?.0.ledger().bar_to_answer(live));
         let by = nodes.running(host)?.0.ledger().register().map_or(Giver::Operator, |_| by);
         let report = Decision::Isolation { lockout, after, source: None };
         let (decision, signers): (_, &[usize]) = match by {

@@ -52,6 +52,8 @@ pub struct Plant {
     pub mode: Mode,
     pub is_uplink_down: bool,
     pub is_broker_down: bool,
+    /// When a twin controller next says `true` under its name, if there is one.
+    pub twin_speaks_at: Option<Duration>,
     /// What the broker holds for the bridge.
     pub queue: VecDeque<Published>,
     pub retained: Option<Published>,
@@ -92,6 +94,13 @@ impl Plant {
                 at: now,
                 is_copy: false,
             }));
+        }
+        if let Some(Locked { id: lockout, retraction: after, .. }) = shown
+            && self.twin_speaks_at.is_some_and(|at| now >= at)
+        {
+            self.twin_speaks_at = Some(now + REPEATS_EVERY);
+            let payload = Payload::True(Check { lockout, after, at: now });
+            self.outbox.push(Published { payload, at: now, is_copy: false });
         }
         if self.is_reachable() {
             for message in self.outbox.drain(..) {

@@ -11,11 +11,12 @@ use super::bridge::Bridge;
 use super::foreman::Foreman;
 use super::judge::{MINUTE, Permit, Safe, judge};
 use super::nodes::Nodes;
-use super::people::{self, People};
+use super::people::{self, NEWCOMER, People};
 use super::plant::Mode;
 use super::stops::Stops;
+use super::story::STRING;
 use super::truth::{Grant, Truth};
-use super::{Act, Breach, Fate, Giver, Resumer, Rule, Story};
+use super::{Act, Breach, Fate, Giver, Resumer, Rule, Source, Story};
 use crate::{Backup, PROMISED, Stewards};
 
 /// How often a real bridge looks.
@@ -25,6 +26,8 @@ const SLOW_FLUSH: Duration = Duration::from_millis(1500);
 const SAFE_WITHIN: Duration = Duration::from_secs(25);
 /// For a retraction that a bridge has just been rid of to be final.
 const CALM: Duration = Duration::from_secs(3);
+/// An MQTT bridge believes no `true` for so long after a `false`, and retracts a manual report meanwhile.
+const TRUE_HELD_FOR: Duration = Duration::from_secs(15);
 /// Until then a node can't tell that a bridge has gone, and an isolation report would rest on it.
 const MISSED_WITHIN: Duration = Duration::from_secs(10);
 
@@ -141,6 +144,7 @@ impl Play<'_> {
             self.act(Act::Start(host));
         }
         self.lift_stops()?;
+        self.shorten_the_string()?;
         self.demand("the fleet to settle", PROMISED, |it| {
             let has_crew =
                 |at: usize| it.truth.turbines[at].has_crew && it.foremen[at].next_job.is_none();
@@ -148,7 +152,12 @@ impl Play<'_> {
         })?;
         for it in self.turbines() {
             self.bridges[it].do_notes_fail = false;
-            for act in [Act::BrokerUp(it), Act::UplinkUp(it), Act::PlantIsolates(it)] {
+            for act in [
+                Act::TwinIsRenamed(it),
+                Act::BrokerUp(it),
+                Act::UplinkUp(it),
+                Act::PlantIsolates(it),
+            ] {
                 self.act(act);
             }
             if self.bridges[it].host != self.truth.turbines[it].platform() {
@@ -158,6 +167,9 @@ impl Play<'_> {
             }
         }
         self.wait(CALM, |_| false)?;
+        if self.bridges.iter().any(|it| it.is_mqtt()) {
+            self.wait(TRUE_HELD_FOR, |_| false)?;
+        }
         self.wait(MISSED_WITHIN, |it| it.nodes.now() >= it.bridge_moved_at + MISSED_WITHIN)?;
         self.demand("every `false` to be ordered", PROMISED, |it| {
             it.bridges.iter().all(|bridge| bridge.is_idle(it.nodes.now())) && it.is_settled()
@@ -185,6 +197,18 @@ impl Play<'_> {
         Ok(())
     }
 
+    fn shorten_the_string(&mut self) -> Result<(), Breach> {
+        if !self.story.acts.iter().any(|it| it.1 == Act::StringGrows) {
+            return Ok(());
+        }
+        let is_whole = |it: &Play| it.truth.string_is_longer.values().next_back() != Some(&true);
+        self.demand("every change of the string to be ordered", PROMISED, |it| it.is_settled())?;
+        if !is_whole(self) {
+            self.act(Act::StringShrinks(true));
+        }
+        self.demand("the controllers to shorten the string", SAFE_WITHIN, is_whole)
+    }
+
     fn make_safe(&mut self, turbines: &[usize]) -> Result<(), Breach> {
         let is_safe = |it: &Play| turbines.iter().all(|&at| it.is_safe[at].iter().all(|it| *it));
         let is_in_doubt = turbines.iter().any(|&it| self.is_beyond_a_plant(it));
@@ -193,8 +217,12 @@ impl Play<'_> {
         let by_hand = Vec::from_iter(turbines.iter().copied().filter(is_by_hand));
         for &turbine in &by_hand {
             if !is_safe(self) {
-                let platform = self.truth.turbines[turbine].platform();
-                self.act(Act::Give(turbine, platform, Giver::Supervisor, 0, Fate::Left));
+                let record = &self.truth.turbines[turbine];
+                // A script has spoken as its plant, and no plant will bear a manual report out.
+                let is_unheard = record.site.source == Source::NoPlant
+                    && record.plants_proposals().any(|it| self.truth.granted.contains_key(&it));
+                let by = if is_unheard { Giver::Provers(3600) } else { Giver::Supervisor };
+                self.act(Act::Give(turbine, record.platform(), by, 0, Fate::Left));
             }
         }
         match by_hand == turbines {
@@ -300,6 +328,14 @@ impl Play<'_> {
                 let grant = Grant { position: entry.position, at: self.nodes.now() };
                 self.truth.granted.extend(entry.proposal.grants().map(|id| (id, grant)));
             }
+            if let Decision::Register(rows) = entry.proposal.decision()
+                && let Some(row) = rows.turbines.iter().find(|it| it.name == NEWCOMER)
+                && entry.refusal.is_none()
+                // A turbine whose leaving nobody has signed for is still on the cable.
+                && (!row.groups.is_empty() || !rows.leaves.is_empty())
+            {
+                self.truth.string_is_longer.insert(entry.position, !row.groups.is_empty());
+            }
             let mut asked_for = None;
             for (foreman, record) in self.foremen.iter_mut().zip(&mut self.truth.turbines) {
                 asked_for = foreman.learn(&entry, record).then_some(foreman.turbine).or(asked_for);
@@ -386,8 +422,10 @@ impl Play<'_> {
             }
         });
         let (ledger, time) = (node.ledger(), node.alarm_time(now));
+        let mut renewal = renewal(live.id);
+        renewal.after = ledger.receipt(node.me(), &renewal.decision);
         let is_renewed = leaf.map(|it| &it.isolated) != ledger.basis_to_board(live, time).as_ref()
-            && ledger.screen(node.me(), &renewal(live.id), time, [].into_iter()).is_ok();
+            && ledger.screen(node.me(), &renewal, time, [].into_iter()).is_ok();
         let permit = if is_renewed { Some(Permit::BeingRenewed) } else { permit };
         let asked_at = node.proven().map(|at| fleet.now() - now.uptime.saturating_sub(at));
         let (lockout, position) = (live.id, node.ledger().position());
@@ -408,6 +446,16 @@ impl Play<'_> {
         let Play { nodes, truth, people, bridges, foremen, .. } = self;
         let now = nodes.now();
         match act {
+            Act::PlantRuns(it, _) => _ = truth.turbines.get_mut(it)?.runs_since.get_or_insert(now),
+            Act::PlantIsolates(it)
+            | Act::PlantRepeats(it)
+            | Act::PlantBabbles(it)
+            | Act::PlantDies(it) => truth.turbines.get_mut(it)?.runs_since = None,
+            _ => {}
+        }
+        match act {
+            Act::TwinSpeaks(it) => bridges.get_mut(it)?.plant.twin_speaks_at = Some(now),
+            Act::TwinIsRenamed(it) => bridges.get_mut(it)?.plant.twin_speaks_at = None,
             Act::PlantRuns(it, encoding) => bridges.get_mut(it)?.plant.turn(Mode::Runs(encoding)),
             Act::PlantIsolates(it) => bridges.get_mut(it)?.plant.turn(Mode::Isolates),
             Act::PlantRepeats(it) => bridges.get_mut(it)?.plant.turn(Mode::Repeats),
@@ -500,6 +548,23 @@ impl Play<'_> {
             Act::Heal => nodes.heal(),
             Act::StopWork(host, area) => _ = stops.stop(nodes, host, area),
             Act::Resume(host, by) => _ = stops.resume(nodes, host, by),
+            Act::StringGrows if truth.is_a_string => {
+                _ = self.people.regroup(nodes, vec![STRING.into()], true)
+            }
+            Act::StringShrinks(is_named) => _ = self.people.regroup(nodes, Vec::new(), is_named),
+            Act::SetTime(back) => {
+                let to = nodes
+                    .fleet
+                    .genesis
+                    .founded
+                    .after(now.saturating_sub(Duration::from_secs(back)));
+                let via = nodes.count() - 1;
+                Stewards::default().propose(
+                    &mut nodes.fleet,
+                    via,
+                    tidewatch_ledger::Act::SetTime { to },
+                );
+            }
             Act::RevokeKey => self.people.revoke_key(nodes),
             _ => {}
         }

@@ -64,6 +64,10 @@ pub enum Act {
     /// It says what is neither, as with a bad quality.
     PlantBabbles(usize),
     PlantDies(usize),
+    /// An isolated neighbour's controller, whose program was copied, says `true` under this turbine's name. It does
+    /// so between the plant's own messages, over MQTT.
+    TwinSpeaks(usize),
+    TwinIsRenamed(usize),
     /// Its messages wait on their way to the bridge's broker.
     UplinkDown(usize),
     UplinkUp(usize),
@@ -105,6 +109,12 @@ pub enum Act {
     StopWork(usize, Area),
     /// Of the oldest stop that this host calls final.
     Resume(usize, Resumer),
+    /// The controllers put a further turbine on the string. Nobody locks that turbine out.
+    StringGrows,
+    /// They write its row without the string. With false, the change does not name the group that it leaves.
+    StringShrinks(bool),
+    /// The stewards set the fleet's time back by so many seconds.
+    SetTime(u64),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -28,6 +28,8 @@ pub struct Truth {
     pub strings: Vec<Vec<Hash>>,
     /// The position at which each lockout was released.
     pub released: BTreeMap<Hash, u64>,
+    /// From each of these positions, whether the register has a further turbine on the string.
+    pub string_is_longer: BTreeMap<u64, bool>,
     pub turbines: Vec<Record>,
     pub granted: BTreeMap<Hash, Grant>,
     /// By reader and host: the last moment of the host that anything could have told the reader of.
@@ -48,6 +50,8 @@ pub struct Record {
     /// The position of each move to the other platform.
     pub moves: Vec<u64>,
     pub has_crew: bool,
+    /// Since when the turbine has been running, whatever anyone hears of that.
+    pub runs_since: Option<Duration>,
     pub reports: Vec<IsolationReport>,
     pub denials: Vec<Denial>,
     /// Those that its bridge has proposed.
@@ -175,6 +179,7 @@ impl Truth {
                 reports,
                 denials,
                 retractions,
+                runs_since: None,
                 has_a_strangers_bar: false,
                 may_have_been_denied: false,
                 ears,
@@ -188,6 +193,7 @@ impl Truth {
             is_a_string: story.is_a_string,
             strings: Vec::new(),
             released: BTreeMap::new(),
+            string_is_longer: BTreeMap::new(),
             turbines: story.sites.iter().map(record).collect(),
             granted: BTreeMap::new(),
             news: vec![vec![Duration::ZERO; hosts]; hosts],
@@ -270,6 +276,13 @@ impl Record {
         let denial = Denial { id: Some(id), ..Denial::new(Some(Denier::Keyless), host, now) };
         self.denials.extend(is_so.then_some(denial));
         self.has_a_strangers_bar |= is_so;
+    }
+
+    /// The proposals in which a plant, or a script that counts as one, has spoken of it.
+    pub fn plants_proposals(&self) -> impl Iterator<Item = Hash> {
+        let trues = self.reports.iter().filter(|it| it.by.is_none()).map(|it| it.id);
+        let scripts = self.denials.iter().filter(|it| it.by == Some(Denier::Script));
+        trues.chain(self.retractions.iter().copied()).chain(scripts.filter_map(|it| it.id))
     }
 
     /// Whether the manual promises that a `false` counts at this host.

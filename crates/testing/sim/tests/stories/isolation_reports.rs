@@ -25,7 +25,11 @@ impl Site {
     }
 
     fn on(links: Profile, seed: u64) -> Result<Site, Violation> {
-        let layout = Layout { register: Some(8), ..Layout::new(4, links) };
+        Site::laid_out(Layout::new(4, links), seed)
+    }
+
+    fn laid_out(layout: Layout, seed: u64) -> Result<Site, Violation> {
+        let layout = Layout { register: Some(8), ..layout };
         let mut site = Site { fleet: Fleet::started(layout, seed), lockout: Hash::ZERO };
         site.settle()?;
         site.lockout = site.ask(Decision::Lockout { turbine: TURBINE.into() })?;
@@ -178,8 +182,14 @@ impl Diary {
     }
 }
 
+const DAYS_ON_RULES_8: u64 = 24;
+
 fn drawn_day(seed: u64, changes_keys: bool) -> Outcome {
-    let (mut site, rng) = (Site::at_work(seed)?, &mut ChaCha8Rng::seed_from_u64(seed));
+    // From rules 9 on, no manual report answers a plant, so nothing would be safe for a moment.
+    let needs_its_plant = seed >= DAYS_ON_RULES_8;
+    let newest = Layout::new(4, Profile::GEO);
+    let layout = if needs_its_plant { newest } else { Layout { rules: 8, ..newest } };
+    let (mut site, rng) = (Site::laid_out(layout, seed)?, &mut ChaCha8Rng::seed_from_u64(seed));
     let mut diary = Diary { sightings: vec![(None, 0)], ..Diary::default() };
     let mut backups = vec![Backup::default()];
     let mut stewards = Stewards::default();
@@ -250,13 +260,17 @@ fn drawn_day(seed: u64, changes_keys: bool) -> Outcome {
     assert!(!site.is_safe_at(1), "seed {seed}: an old word undid a retraction");
     site.isolate(site.retraction_at(PLATFORM)).unwrap();
     site.await_heartbeat()?;
-    assert!(site.is_safe_at(1), "seed {seed}: a word that names the last retraction did not count");
+    assert_eq!(
+        site.is_safe_at(1),
+        !needs_its_plant,
+        "seed {seed}: on a word that names the last retraction"
+    );
     Ok(())
 }
 
 #[test]
 fn no_turbine_is_safe_to_board_after_a_retraction_that_no_later_report_has_named() {
-    (0..12).into_par_iter().for_each(|seed| {
+    (0..12).into_par_iter().chain(DAYS_ON_RULES_8..DAYS_ON_RULES_8 + 3).for_each(|seed| {
         drawn_day(seed, false).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     });
 }
