@@ -61,6 +61,9 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 
 ## The ledger
 
+- [A manual report is no plant](design/a-manual-report-is-no-plant.md)
+- [Countersigning at any node](design/countersigning-at-any-node.md)
+- [One worksite](design/one-worksite.md)
 - [Closing the known issues by kind](design/closing-by-kind.md)
 - [One bar for each turbine](design/one-bar-for-each-turbine.md)
 - [Safe needs a watch](design/safe-needs-a-watch.md). *Partly superseded* by [safe has one gate](design/safe-has-one-gate.md).

@@ -26,6 +26,24 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [console-control-8: an unacknowledged NOT isolated had no banner once it had ended](in-0.4.0/console-control-8-no-banner-for-an-ended-alarm.md)
 - [guards-5: many stops of a large group held up a NOT isolated for 20 s](in-0.4.0/guards-5-many-stops-held-up-a-not-isolated.md)
 - [K30: after a power cut of the fleet, nobody was told that crews might be overdue](in-0.4.0/K30-overdue-after-a-power-cut.md)
+- [A manual report gave permits beside a running plant](in-0.4.0/a-manual-report-stood-in-for-a-plant.md)
+- [A running turbine's NOT isolated vanished when it was locked out](in-0.4.0/a-lockout-hid-its-plants-bar.md)
+- [A controller ashore could not countersign a proving](in-0.4.0/a-controller-ashore-could-not-countersign.md)
+- [Part of a string was locked out as the whole, and got a permit](in-0.4.0/half-a-string-was-safe.md)
+- [A turbine left its string by a change that did not say so](in-0.4.0/a-turbine-left-its-string-unseen.md)
+- [An old sheet undid every change since its export](in-0.4.0/an-old-sheet-undid-changes.md)
+- [A name that could mean two groups stopped only one](in-0.4.0/a-name-of-two-groups.md)
+- [A crew was cleared while its lock was on another part of its string](in-0.4.0/a-crew-cleared-with-a-lock-on-its-string.md)
+- [`board` gave a permit while its node held the crew's lock-offs](in-0.4.0/a-permit-for-a-lock-that-was-coming-off.md)
+- [`withdraw --clear` always failed, and `--lock-off` withdrew for one person only](in-0.4.0/withdrawals-by-name.md)
+- [A repeated lock or stop was `final`, and nothing stood](in-0.4.0/a-repeated-key-after-its-end.md)
+- [The offline checkers dropped NO PLANT IS HEARD, and believed an edited time](in-0.4.0/offline-checkers-believed-an-edit.md)
+- [A lock that waited in a cut was `too_old` after its signer's work elsewhere](in-0.4.0/signatures-overtaken-at-another-node.md)
+- [A refounding lost a stop, or the ties of a string](in-0.4.0/a-refounding-lost-stops-and-strings.md)
+- [Setting the time missed deadlines that were extended or held](in-0.4.0/deadlines-that-set-time-missed.md)
+- [operator8-1: a later part of `register apply` undid what others had changed meanwhile](in-0.4.0/operator8-1-a-later-part-undid-a-change.md)
+- [operator8-5, 7 and 9: two slips in setting the time, and a resume on a full disk](in-0.4.0/operator8-5-7-9-around-setting-the-time.md)
+- [clients8-9 and 11: a boarding that failed left locks unnamed](in-0.4.0/clients8-9-11-a-boarding-left-locks-unnamed.md)
 - [ledger-1, K29, C6: revoking a key made an old drill account for everyone](in-0.4.0/ledger-1-a-drill-accounts-for-a-fire.md)
 - [ledger-5, K18, B4: a lock that waited in a stall did not undo a sighting](in-0.4.0/ledger-5-a-lock-dated-before-a-sighting.md)
 - [ledger-6: a roll call from a cut vanished if its starter had been removed](in-0.4.0/ledger-6-a-roll-call-whose-key-had-ended.md)
