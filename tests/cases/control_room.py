@@ -287,7 +287,7 @@ def each_members_health_is_shown_with_its_age_once_someone_asks(site):
     for name in "p002", "p004":
         site.kill(name)
     site.start("p004")
-    row = rf"p002 NO {release} [\d.]+ GB right uplink \d+ kbit/s 1 \d+ \w+ [a-z ;]*bridge scada is down"
+    row = rf"p002 NO {release} [\d.]+ GB right uplink \d+ kbit/s 1 \d+ \w+ is silent: [a-z ,;]*bridge scada is down"
     until("p002 to be shown as dark", lambda: re.search(row, site.command("members --health", "p004")[1]))
     node = site.nodes["p004"]
     headers = {"Authorization": f"Bearer {node['token']}"}
