@@ -610,7 +610,9 @@ def the_example_outwaits_a_restart_behind_nginx(site, trigger):
 def an_asset_export_has_both_a_name_and_a_unit_id(site, trigger):
     """week-22. It is founded, or the refusal names the column that is in the way."""
     column = "unit_id" if trigger else "serial"
-    rows = f"name,{column},latitude,longitude,platform,needs_isolation\nT042,SEE951399349877,54.3,6.2,p001,true\n"
+    rows = (
+        f"name,{column},latitude,longitude,platform,needs_isolation,groups\nT042,SEE951399349877,54.3,6.2,p001,true\n"
+    )
     sheets(site, "register", {**edges.REGISTER, "turbines.csv": rows})
     code, printed = site.command("fleet", "init", "fleet", "--nodes", 4, "--register", "register")
     return code == 0 or column in printed, f"it exits {code}: {printed.splitlines()[0]}"

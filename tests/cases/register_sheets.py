@@ -5,6 +5,8 @@ python3 tests/cases register_sheets
 The register is that of stop_work.py.
 """
 
+import csv
+import io
 import json
 import sys
 
@@ -17,6 +19,7 @@ from stop_work import FAILED, FINAL, HEADER, PENDING, REFUSED, attempt, do, foun
 
 CASES = {}
 PEOPLE = "name,full_name,role,crew\n"
+NEW_GROUP_S2 = 'NOTE: these groups are new: ["S2"].'
 
 
 def case(story):
@@ -42,12 +45,12 @@ def exported_sheet_changes_nothing_and_its_edits_are_applied_as_one_decision(sit
     exported = "".join(it.read_text() for it in sorted((site.dir / "out").iterdir()))
     checks = [
         ("formulas", ["'=Eve" in exported, "'-T41" in exported], [True, True]),
-        ("a turbine's row", "T040,54.3,-6.25,p001,S1; south" in exported, True),
+        ("a turbine's row", "T040,54.3,-6.25,p001,S1|south" in exported, True),
         says(site, "register export out", FAILED, "crews.csv exists"),
         says(site, "register diff out", FINAL, "No row differs."),
         says(site, "register apply out @cat @cy", FINAL, "has all of it already"),
     ]
-    edit(site, "out/turbines.csv", "S1; south", "S2")
+    edit(site, "out/turbines.csv", "S1|south", "S2")
     edit(site, "out/crews.csv", "C4,v002", "C4,none\nC5,v002")
     edit(site, "out/people.csv", "dag,Dag,technician,C4", "fay,Fay,technician,C5")
     listed = [
@@ -59,7 +62,7 @@ def exported_sheet_changes_nothing_and_its_edits_are_applied_as_one_decision(sit
     ]
     return expect(
         *checks,
-        ("the differences", do(site, "register diff out").splitlines(), listed),
+        ("the differences", do(site, "register diff out").splitlines(), [*listed, NEW_GROUP_S2]),
         says(site, "register apply out @cat @sam", PENDING, "not_controller"),
         says(site, "register apply out @cat @cy", FINAL, "keeps 1 rows that the sheet lacks"),
         ("what is left", do(site, "register diff out").splitlines(), listed[-1:]),
@@ -67,6 +70,61 @@ def exported_sheet_changes_nothing_and_its_edits_are_applied_as_one_decision(sit
         says(site, "register diff out", FINAL, "No row differs."),
         ("the decisions", changes_made(site), 3),
         says(site, "lock-on T040 @ada", FINAL),
+    )
+
+
+def through_a_spreadsheet(path, change, delimiter=","):
+    """As Excel does: it takes a file with no byte-order mark for Windows-1252, pads its rows, and saves as UTF-8."""
+    saved = path.read_bytes()
+    text = saved.decode("utf-8-sig" if saved.startswith(b"\xef\xbb\xbf") else "cp1252")
+    rows = [change(it) for it in csv.reader(io.StringIO(text), delimiter=delimiter)]
+    width = max(map(len, rows))
+    with path.open("w", encoding="utf-8-sig", newline="") as file:
+        csv.writer(file, delimiter=delimiter).writerows(it + [""] * (width - len(it)) for it in rows)
+
+
+@case
+def turbine_joins_its_string_by_an_export_that_a_spreadsheet_splits_at_semicolons(site):
+    found(site)
+    do(site, "register export out")
+    through_a_spreadsheet(site.dir / "out/turbines.csv", lambda row: [it.replace("north", "S1") for it in row], ";")
+    return expect(
+        says(site, "register apply out @cat @cy", FINAL, "groups north -> S1"),
+        says(site, "lockout --group S1 @sam", FINAL, "T043"),
+    )
+
+
+@case
+def sheet_that_would_leave_a_turbine_out_of_its_string_is_refused(site):
+    found(site)
+    slips = [
+        ("groups;", "S1", 'lacks ["groups"]'),
+        ("Groups (optional)", "S1", 'lacks ["groups"]'),
+        ("groups", "S1/south", 'Write "S1|south"'),
+        ("groups", "#N/A", "a spreadsheet's error"),
+    ]
+    checks = []
+    for number, (column, cell, complaint) in enumerate(slips):
+        rows = f"name,latitude,longitude,platform,{column}\nT050,54,6,p001,{cell}\n"
+        sheets(site, f"slip{number}", {"turbines.csv": rows})
+        checks.append(says(site, f"register apply slip{number} @cat @cy", FAILED, complaint))
+    return expect(*checks, ("the decisions", changes_made(site), 0))
+
+
+@case
+def exported_people_keep_their_accents_and_full_names_beside_a_column_of_remarks(site):
+    found(site)
+    sheets(site, "accent", {"people.csv": PEOPLE + "eve,Eve Sørlie,technician,\n"})
+    do(site, "register apply accent @cat @cy", "register export out")
+
+    def change(row):
+        name, full_name, *rest = row
+        return [name, "" if name == "ada" else full_name, *rest, "remarks" if name == "name" else "on leave"]
+
+    through_a_spreadsheet(site.dir / "out/people.csv", change)
+    return expect(
+        says(site, "register diff out", FINAL, "No row differs."),
+        says(site, "register diff out", FINAL, 'out/people.csv are ignored: ["remarks"]'),
     )
 
 

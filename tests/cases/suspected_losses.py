@@ -245,7 +245,7 @@ def open_quote_in_a_sheet_with_carriage_returns(site, trigger):
     site.found(4, register=True)
     (site.dir / "rows").mkdir()
     lines = [
-        "name,latitude,longitude,platform,needs_isolation,note",
+        "name,latitude,longitude,platform,needs_isolation,note,groups",
         'T043,54.3,6.3,p001,true,"new switchgear',
         "T044,54.3,6.4,p001,true,",
         "",

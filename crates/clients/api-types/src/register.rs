@@ -48,6 +48,7 @@ pub struct Crew {
 #[serde(deny_unknown_fields)]
 pub struct Person {
     pub name: String,
+    /// In a change, an empty text keeps it.
     pub full_name: String,
     /// `technician`, `supervisor` or `controller`. Each may do all that those before it may.
     #[schema(value_type = String)]

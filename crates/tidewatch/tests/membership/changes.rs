@@ -183,7 +183,7 @@ fn a_turbine_does_not_lose_its_platform_to_the_spelling_of_a_column() {
     let draft = |columns| {
         draft_of_turbines(&office, &format!("name,latitude,longitude,{columns}\nT1,54,6,a,true\n"))
     };
-    for columns in ["Platform,Needs Isolation", "platform,serviced"] {
+    for columns in ["Platform,Needs Isolation", "platform,serviced,groups"] {
         let (_, printed) = draft(columns);
         assert!(printed.contains("platform a. It is in no group."), "{columns}: {printed}");
     }

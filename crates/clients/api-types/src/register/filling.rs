@@ -66,8 +66,10 @@ impl Changes {
             Ok(ledger::Crew { vessel: fill(&name, "vessel", vessel, was)?, name })
         };
         let person = |Person { name, full_name, role, crew, key }| {
-            let crew =
-                fill(&name, "crew", crew, people.get(&name).and_then(|it| it.crew.as_ref()))?;
+            let was = people.get(&name);
+            let crew = fill(&name, "crew", crew, was.and_then(|it| it.crew.as_ref()))?;
+            let kept = was.filter(|_| full_name.is_empty()).map(|it| it.full_name.clone());
+            let full_name = kept.unwrap_or(full_name);
             let key = key.map(|key| key.parse()).transpose()?;
             Ok(ledger::Person { name, full_name, role, crew, key })
         };

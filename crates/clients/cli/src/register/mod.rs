@@ -12,7 +12,7 @@ use tidewatch_api_types::{Changes, Register};
 use tidewatch_client::{Client, ClientError};
 use tidewatch_host::files;
 use tidewatch_ledger::{Amendment, PersonalKey};
-use tidewatch_storage::folder::register::Source;
+use tidewatch_storage::folder::register::{Source, new_groups};
 
 use super::decide::{EXIT_CODES, Terms};
 use super::print;
@@ -151,15 +151,22 @@ fn rows_in(view: &View) -> Result<Amendment> {
 /// What a folder's sheets would change.
 fn edits_in(folder: &Path, sheet: Changes, held: &Amendment) -> Result<Vec<sheets::Difference>> {
     let all = sheets::differences(sheet, held)?;
-    match sheets::Baseline::read(folder)? {
-        Some(baseline) => baseline.edits_among(all, folder),
-        None => Ok(all),
+    let edits = match sheets::Baseline::read(folder)? {
+        Some(baseline) => baseline.edits_among(all, folder)?,
+        None => all,
+    };
+    let mut changes = Changes::default();
+    edits.iter().for_each(|it| it.add_to(&mut changes));
+    let rows = changes.amendment(Some(held))?;
+    if let groups @ [_, ..] = &Vec::from_iter(new_groups(&rows, held)?)[..] {
+        eprintln!("NOTE: these groups are new: {groups:?}.");
     }
+    Ok(edits)
 }
 
 fn read_sheets(folder: &Path) -> Result<Changes> {
     let source = Source { register: Some(folder.into()), ..Source::default() };
-    let sheet = source.read()?.unwrap_or_default();
+    let sheet = source.read_ignoring_keys()?.unwrap_or_default();
     if sheet.people.iter().any(|it| it.key.is_some()) {
         eprintln!(
             "NOTE: the keys in people.csv are ignored. A key comes only by an enrolment or a motion."

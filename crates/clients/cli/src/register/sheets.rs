@@ -17,6 +17,10 @@ use tidewatch_storage::folder::as_typed;
 
 /// A blank would keep whatever the register has by the time that the sheet is applied.
 const NONE: &str = "none";
+/// A spreadsheet whose list separator is a semicolon would split a cell at `;`.
+const BETWEEN_GROUPS: &str = "|";
+/// Without it, Excel reads a sheet in the Windows code page, and garbles its accents.
+const UTF_8_MARK: char = '\u{feff}';
 /// Beside the sheets: the rows as they were exported, or as this folder last wrote them.
 const BASELINE: &str = ".exported.json";
 /// Plants mark their own turbines, so an export would soon be out of date in this column, and has none.
@@ -90,12 +94,16 @@ impl Row {
     }
 
     /// One for each of its table's columns. What members wrote is [`csv::inert`].
-    fn cells(&self) -> Vec<String> {
+    fn cells(&self, between_groups: &str) -> Vec<String> {
         let text = |it: &Option<String>| csv::inert(it.as_deref().unwrap_or(NONE));
         let rest = match self {
             Row::Crew(it) => vec![text(&it.vessel)],
             Row::Turbine(it) => {
-                let groups = it.groups.as_ref().filter(|it| !it.is_empty()).map(|it| it.join("; "));
+                let groups = it
+                    .groups
+                    .as_ref()
+                    .filter(|it| !it.is_empty())
+                    .map(|it| it.join(between_groups));
                 vec![
                     it.latitude.to_string(),
                     it.longitude.to_string(),
@@ -126,9 +134,12 @@ pub fn export(held: &Amendment, dir: &Path) -> Result<()> {
     }
     fs::create_dir_all(dir).with_context(|| format!("can't make the folder {}", dir.display()))?;
     tables.into_iter().try_for_each(|table| {
-        let rows =
-            Row::all_of(held).filter(|it| it.place().0 == table).map(|it| csv::row(it.cells()));
-        files::write(&dir.join(table.file()), csv::row(table.columns()) + &String::from_iter(rows))
+        let rows = Row::all_of(held).filter(|it| it.place().0 == table);
+        let rows = String::from_iter(rows.map(|it| csv::row(it.cells(BETWEEN_GROUPS))));
+        files::write(
+            &dir.join(table.file()),
+            format!("{UTF_8_MARK}{}{rows}", csv::row(table.columns())),
+        )
     })?;
     files::write_json(&dir.join(BASELINE), &Baseline::of(held))
 }
@@ -207,7 +218,8 @@ pub struct Difference {
 impl Difference {
     fn of(was: Option<&Row>, row: Option<&Row>) -> Option<Difference> {
         let (table, name) = was.or(row)?.place();
-        let cells = |it: &Row| table.columns().iter().copied().zip(it.cells()).skip(1).collect();
+        let cells =
+            |it: &Row| table.columns().iter().copied().zip(it.cells("; ")).skip(1).collect();
         let [mut register, mut sheet]: [Option<BTreeMap<_, _>>; 2] =
             [was.map(cells), row.map(cells)];
         let plant = |row: Option<&Row>| match row {
@@ -245,7 +257,7 @@ impl Difference {
     /// put back whatever has changed since.
     pub fn ensure_unchanged(&self, planned: &Amendment, present: &Amendment) -> Result<()> {
         let is_it = |it: &Row| it.place() == (self.table, &self.name);
-        let cells = |held| Row::all_of(held).find(is_it).map(|it| it.cells());
+        let cells = |held| Row::all_of(held).find(is_it).map(|it| it.cells("; "));
         ensure!(
             cells(planned) == cells(present),
             "someone else has changed {} since this command began",

@@ -1,7 +1,8 @@
-//! A register as a folder of three CSV files. A column that is not known is ignored, so that an
+//! A register as a folder of three CSV files. A column that is not known is named and ignored, so that an
 //! export from an asset system can be used as it is. But it may be a misspelling of one that is
 //! missing, so then the file is refused. [`Changes::amendment`] says what a blank means.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -10,7 +11,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tidewatch_api_types::{Changes, Person, Turbine};
 use tidewatch_fleet::Genesis;
-use tidewatch_ledger::{Ledger, Register, is_same_name};
+use tidewatch_ledger::{Amendment, Ledger, Register, is_same_name};
 
 use super::sheet::{Cell, Columns, Sheet};
 
@@ -32,7 +33,7 @@ const CREWS: Columns = &[("name", Cell::Name), ("vessel", Cell::Word)];
 const PEOPLE: Columns = &[
     ("name", Cell::Name),
     ("full_name", Cell::Text),
-    ("role", Cell::Word),
+    ("role", Cell::Choice),
     ("crew", Cell::Text),
     ("key", Cell::Text),
 ];
@@ -76,16 +77,26 @@ pub struct Source {
 
 impl Source {
     pub fn read(&self) -> Result<Option<Changes>> {
+        self.read_with(&["crew", "key"])
+    }
+
+    /// For a command that takes no keys, so that no unknown column can be meant for them.
+    pub fn read_ignoring_keys(&self) -> Result<Option<Changes>> {
+        self.read_with(&["crew"])
+    }
+
+    fn read_with(&self, optional_for_people: &[&str]) -> Result<Option<Changes>> {
         let pinned = Changes { signing_origin: self.signing_origin.clone(), ..Changes::default() };
         let Some(dir) = &self.register else {
             return Ok(self.signing_origin.as_ref().map(|_| pinned));
         };
         let [turbines, crews, people] = files_in(dir)?;
-        let people: Vec<Person> = rows(people, PEOPLE, &["crew", "key"], |_| false)?;
+        let people: Vec<Person> = rows(people, PEOPLE, optional_for_people, |_| false)?;
         let has_people =
             |crew: &str| people.iter().flat_map(|it| &it.crew).any(|it| is_same_name(it, crew));
         let crews = rows(crews, CREWS, &["vessel"], has_people)?;
-        let turbines: Vec<TurbineRow> = rows(turbines, TURBINES, &["platform"], |_| false)?;
+        let turbines: Vec<TurbineRow> =
+            rows(turbines, TURBINES, &["platform", "groups"], |_| false)?;
         let turbines = turbines.into_iter().map(Turbine::from).collect();
         let changes = Changes { turbines, crews, people, domain: self.domain.clone(), ..pinned };
         let rows = changes.turbines.len() + changes.crews.len() + changes.people.len();
@@ -136,14 +147,33 @@ fn rows<T: DeserializeOwned>(
     let sheet = Sheet::read(&path, known)?;
     let rows = sheet.rows(is_referred_to)?;
     sheet.rule_out_misspelling(optional)?;
-    // An asset system's own `group` may mean anything, so it is not taken for ours.
-    if known.iter().any(|it| it.0 == "groups") && sheet.has("group") && !sheet.has("groups") {
-        let path = path.display();
-        eprintln!(
-            "NOTE: the column \"group\" of {path} is ignored. To use it, name it \"groups\"."
-        );
+    if let ignored @ [_, ..] = &sheet.ignored()[..] {
+        eprintln!("NOTE: these columns of {} are ignored: {ignored:?}.", path.display());
     }
     Ok(rows)
+}
+
+/// The groups that the `rows` name and that `held` lacks. A name such as `S1/south` is refused if each of its
+/// pieces is a group: its turbine would be left out of both groups' lockouts.
+pub fn new_groups<'a>(rows: &'a Amendment, held: &Amendment) -> Result<BTreeSet<&'a String>> {
+    let in_rows = BTreeSet::from_iter(rows.turbines.iter().flat_map(|it| &it.groups));
+    let old = BTreeSet::from_iter(held.turbines.iter().flat_map(|it| &it.groups));
+    let is_a_group =
+        |name: &&str| in_rows.iter().chain(&old).any(|it| it.eq_ignore_ascii_case(name));
+    let new = BTreeSet::from_iter(in_rows.iter().copied().filter(|it| !old.contains(it)));
+    for name in &new {
+        for marks in [&['/', '\\', '+', '&'][..], &[' ']] {
+            let pieces =
+                Vec::from_iter(name.split(marks).map(str::trim).filter(|it| !it.is_empty()));
+            ensure!(
+                pieces.len() < 2 || !pieces.iter().all(is_a_group),
+                "{name:?} would be one new group, and each of {pieces:?} is a group already. Write {:?} for a \
+                 turbine that is in each, or give the new group another name",
+                pieces.join("|")
+            );
+        }
+    }
+    Ok(new)
 }
 
 /// Has the fleet start with this register.
@@ -151,6 +181,7 @@ pub fn endow(genesis: &mut Genesis, changes: Changes) -> Result<()> {
     let rows = changes.turbines.len() + changes.crews.len() + changes.people.len();
     ensure!(rows > 0, "--signing-origin needs --register");
     let rows = changes.amendment_of(None)?;
+    new_groups(&rows, &Amendment::default())?;
     ensure!(rows.plants.is_empty() || genesis.rules >= 9, "the column \"plant\" needs rules 9");
     let register = Register::default().amended(&rows, &genesis.roster());
     let register = register.context("the register is unsound")?;

@@ -22,6 +22,8 @@ pub enum Cell {
     Name,
     /// A keyword or a member's name, which are in lower case however they were typed.
     Word,
+    /// A word that every row must have.
+    Choice,
     /// Below a thousand, so a comma in it can only be a decimal one.
     Degrees,
     /// Any value is taken. It is false only if it plainly says so.
@@ -82,6 +84,12 @@ impl Sheet {
 
     pub fn has(&self, column: &str) -> bool {
         self.header.iter().any(|it| it == column)
+    }
+
+    /// The columns that have a name, and whose cells are not read.
+    pub fn ignored(&self) -> Vec<&String> {
+        let is_read = |column: &str| !matches!(self.cell(column), None | Some(Cell::Instead(_)));
+        self.header.iter().filter(|it| !it.is_empty() && !is_read(it)).collect()
     }
 
     /// Refuses it if one of these is missing, and an unknown column might be meant for it.
@@ -225,10 +233,15 @@ impl Cell {
             !text.contains(char::REPLACEMENT_CHARACTER),
             "{text:?} is not UTF-8. Save the sheet as \"CSV UTF-8\""
         );
+        ensure!(
+            !is_an_error_value(text),
+            "{text:?} is a spreadsheet's error, as of a lookup that failed. Mend that cell"
+        );
         Ok(match self {
+            Cell::Choice if text.is_empty() => bail!("it is empty. Every row must have it"),
             Cell::Name if text.is_empty() => bail!("it is empty. Fill it in, or delete the line"),
             Cell::Name | Cell::Text | Cell::Instead(_) => as_typed(text),
-            Cell::Word => as_typed(text).to_lowercase(),
+            Cell::Word | Cell::Choice => as_typed(text).to_lowercase(),
             Cell::Degrees => {
                 let plain = text.trim_end_matches('°').replace(',', ".").replace('\u{2212}', "-");
                 let is_a_number = plain.parse().is_ok_and(f64::is_finite);
@@ -241,6 +254,12 @@ impl Cell {
             }
         })
     }
+}
+
+/// Such as `#N/A`, `#REF!` and `#NAME?`, in any language. `#NV` is the German `#N/A`.
+fn is_an_error_value(text: &str) -> bool {
+    let Some(rest) = text.strip_prefix('#') else { return false };
+    rest.ends_with(['!', '?']) || rest == "NV" || rest.contains('/') && rest.len() == 3
 }
 
 fn rows_of(text: &str, delimiter: u8) -> Vec<StringRecord> {

@@ -68,9 +68,43 @@ fn a_file_that_might_be_meant_for_a_missing_one_is_named() {
 #[test]
 fn an_export_is_told_all_the_columns_that_it_lacks_at_once() {
     let refusal = refusal("unit_id,latitude,longitude,model\nSEE9001,54.18,5.56,M 5.0\n");
-    assert!(refusal.contains(r#"["model"], and lacks ["platform"]"#), "{refusal}");
+    assert!(refusal.contains(r#"["model"], and lacks ["platform", "groups"]"#), "{refusal}");
     let refusal = read(&[("people.csv", b"name,full_name,role,team\nj,J,technician,C3\n")]);
     assert!(refusal.unwrap_err().contains(r#"["team"], and lacks ["crew", "key"]"#));
+}
+
+#[test]
+fn no_spelling_of_the_column_of_groups_is_passed_over() {
+    for column in ["groups;", "Groups (optional)", "group", "string"] {
+        let refusal =
+            refusal(&format!("name,latitude,longitude,platform,{column}\nT1,54,6,p001,S1\n"));
+        assert!(refusal.contains(r#"and lacks ["groups"]"#), "{refusal}");
+    }
+}
+
+#[test]
+fn a_failed_lookup_or_two_joined_names_become_no_group() {
+    let sheet = |cell: &str| {
+        format!(
+            "name,latitude,longitude,platform,groups\nT1,54,6,p001,S1|south\nT2,54,6,p001,{cell}\n"
+        )
+    };
+    for cell in ["#N/A", "#NV", "#REF!", "#NAME?"] {
+        assert!(refusal(&sheet(cell)).contains("its groups: \"#"), "{cell}");
+    }
+    let rows = |cell| {
+        read(&[("turbines.csv", sheet(cell).as_bytes())]).unwrap().amendment_of(None).unwrap()
+    };
+    for cell in ["S1/south", "s1 + South", "south S1"] {
+        assert!(new_groups(&rows(cell), &rows("S1")).is_err(), "{cell}");
+        assert!(
+            new_groups(&rows(cell), &rows(cell)).unwrap().is_empty(),
+            "{cell} is in the register"
+        );
+    }
+    for cell in ["#3", "south 2", "33/66 kV", "Северная линия"] {
+        assert_eq!(Vec::from_iter(new_groups(&rows(cell), &rows("S1")).unwrap()), [cell]);
+    }
 }
 
 #[test]
@@ -183,7 +217,7 @@ fn an_old_sheet_whose_turbine_has_no_platform_and_needed_no_report_still_opens()
 fn a_stray_quote_does_not_swallow_the_rows_after_it() {
     let noted = |first: &str, last: &str| {
         format!(
-            "name,latitude,longitude,platform,notes\nT1,54,6,p001,{first}\nT2,54,6,p002\n\
+            "name,latitude,longitude,platform,notes,groups\nT1,54,6,p001,{first}\nT2,54,6,p002\n\
              T3,54,6,p003,{last}\n"
         )
     };
@@ -207,7 +241,7 @@ fn a_full_name_is_kept_as_it_would_be_typed() {
 
 #[test]
 fn no_row_is_lost_to_a_quote_however_lines_end_and_however_short_it_is() {
-    const HEADER: &str = "name,latitude,longitude,platform,needs_isolation,note";
+    const HEADER: &str = "name,latitude,longitude,platform,needs_isolation,note,groups";
     for text in [
         format!("{HEADER}\nT1,54,6,p001,true,\"new\nT2,54,6,p001,true,\n"),
         format!("{HEADER}\nT1,54,6,p001,true,\"new\nT2,54,6,p001\n"),
@@ -229,7 +263,7 @@ fn a_first_table_is_not_taken_for_the_title_of_a_wider_one() {
 #[test]
 fn a_turbine_is_named_by_an_exports_column_only_if_it_has_no_name() {
     for (columns, name) in [("unit_id,name", "B"), ("turbine,unit_id", "A"), ("x,unit_id", "B")] {
-        let text = format!("{columns},latitude,longitude,platform\nA,B,54,6,p001\n");
+        let text = format!("{columns},latitude,longitude,platform,groups\nA,B,54,6,p001\n");
         assert_eq!(read(&[("turbines.csv", text.as_bytes())]).unwrap().turbines[0].name, name);
     }
 }
