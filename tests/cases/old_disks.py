@@ -210,6 +210,29 @@ def late_release_is_read_on_a_new_disk(fleet, is_lost):
 
 
 @with_control
+def late_release_is_not_called_timely_after_a_crash_loses_its_note(fleet, is_late):
+    """The note that a release came late is never saved. The control's release is in time, and still says so."""
+    p1, *_ = fleet.found(4)
+    lockout = p1.grant(kind="lockout", turbine="T1")
+    if is_late:
+        cut(p1), until("p1 to lose its links", lambda: p1.status().get("peers") == 0)
+    release = p1.call("/v1/decisions", {"kind": "release", "lockout": lockout, "expires_in_s": 600})[1]["id"]
+    mark = lambda: verdict(p1, release) and get(p1, f"/v1/decisions/{release}?late=true").get("late", "in time")
+    if is_late:
+        p1.stop()
+        # No file can be saved under a folder's name.
+        (p1.dir / "data/late.json").mkdir()
+        p1.start(), await_answers(p1), heal()
+    until("the mark", lambda: mark() == (True if is_late else "in time"))
+    # So that the verdict is on the disk, and the next start does not find the release pending.
+    time.sleep(10)
+    p1.end()
+    start(p1)
+    after = mark()
+    holds((after == "in time") != is_late, f"after the crash, the release's `late` is {after}")
+
+
+@with_control
 def lockout_is_asked_of_a_lost_disk_in_a_cut(fleet, is_lost):
     """K63. The control keeps its disk."""
     p1, *_ = fleet.found(4)

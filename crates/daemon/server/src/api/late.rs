@@ -6,14 +6,15 @@
 //! its uptime and its wall clock must say so. Neither measures a restart, so that makes one late too.
 //!
 //! Only the disk that signed a decision has surely held it as pending. Any other disk that has no note
-//! of it answers that it does not know.
+//! of it answers that it does not know. So does that disk, for a verdict that came after the last notes
+//! which the signing start saved: a crash may have lost the note.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tidewatch_fleet::{Hash, IncarnationId, Now};
 use tidewatch_host::files;
 use tidewatch_ledger::Memory;
@@ -43,12 +44,16 @@ impl Lateness {
         }
         let id = record.id;
         let origin = api.node.archive(move |it| Some(it.entry(&id)?.proposal.origin())).await?;
-        let (now, me) = api.node.with(|node, now, _| (now, node.me())).await?;
+        let (now, me, running) =
+            api.node.with(|node, now, _| (now, node.me(), node.start_id())).await?;
         let seen = api.late.seen();
-        let is_listed = |start| seen.starts.contains(&Memory::Passing.start(start));
-        let was_signed_here = origin.is_some_and(|it| it.author == me && is_listed(it.start));
+        let was_followed = origin.filter(|it| it.author == me).is_some_and(|it| {
+            let start = Memory::Passing.start(it.start);
+            start == Memory::Passing.start(running)
+                || record.position.is_some_and(|at| seen.has_followed(start, at))
+        });
         let is_late = seen.is_late(id, now);
-        Ok(Record { late: (is_late || was_signed_here).then_some(is_late), ..record })
+        Ok(Record { late: (is_late || was_followed).then_some(is_late), ..record })
     }
 }
 
@@ -63,14 +68,20 @@ impl Notes {
         let [late_path, starts_path] =
             ["late.json", "late-starts.json"].map(|it| folder.data().join(it));
         let late = files::read_json(&late_path, "a list of ids").unwrap_or_default();
-        let starts = files::read_json(&starts_path, "a list of starts").unwrap_or_default();
+        let starts = files::read_json(&starts_path, "a list of starts").unwrap_or_else(|_| {
+            // Release 0.4.0 noted no positions.
+            let ids: Vec<_> = files::read_json(&starts_path, "a list of ids").unwrap_or_default();
+            ids.into_iter().map(|id| Start { id, followed_to: u64::MAX }).collect()
+        });
         Notes { late_path, starts_path, seen: Mutex::new(Seen { late, starts, ..Seen::default() }) }
     }
 
-    /// The notes go first, so that no start is listed without them.
+    /// The notes go first, so that no position is listed without them.
     fn save(&self) -> anyhow::Result<()> {
-        let late = self.seen().late.clone();
-        let starts = self.seen().starts.clone();
+        let (late, starts) = {
+            let seen = self.seen();
+            (seen.late.clone(), seen.starts.clone())
+        };
         if !late.is_empty() {
             files::write_json(&self.late_path, &late)?;
         }
@@ -87,11 +98,22 @@ struct Seen {
     /// What was pending at the last look, and when it expires by this node's two clocks, if that is known.
     pending: BTreeMap<Hash, Option<Now>>,
     late: VecDeque<Hash>,
-    /// The starts whose decisions this disk has followed to their verdicts, the oldest first.
-    starts: VecDeque<IncarnationId>,
+    /// The oldest first, and the running start last.
+    starts: VecDeque<Start>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Start {
+    id: IncarnationId,
+    /// Every late verdict on its decisions up to this position has its note.
+    followed_to: u64,
 }
 
 impl Seen {
+    fn has_followed(&self, start: IncarnationId, position: u64) -> bool {
+        self.starts.iter().any(|it| it.id == start && position <= it.followed_to)
+    }
+
     fn is_late(&self, id: Hash, now: Now) -> bool {
         let is_past =
             |it: &Option<Now>| it.is_none_or(|it| now.uptime > it.uptime || now.wall > it.wall);
@@ -123,18 +145,25 @@ pub(super) async fn keep(api: Api) -> Result<(), Problem> {
         let kept = if node.is_on_a_suspect_disk() { 0 } else { STARTS_MAX - 1 };
         let starts = &mut notes.seen().starts;
         starts.drain(..starts.len().saturating_sub(kept));
-        starts.push_back(Memory::Passing.start(node.start_id()));
+        starts.push_back(Start { id: Memory::Passing.start(node.start_id()), followed_to: 0 });
     });
     begin.await?;
-    let (mut has_just_started, mut is_unsaved) = (true, true);
+    let (mut has_just_started, mut is_unsaved, mut own_before) = (true, true, (0, 0));
     loop {
         let notes = api.late.clone();
         let look = api.node.with(move |node, now, _| {
             let time = Some(node.time_reached(now)).filter(|_| !has_just_started);
             let expiring = node.pending().filter_map(|it| Some((it.expires_at()?, it.id())));
-            notes.seen().look(now, expiring.map(|(last, id)| (id, time.map(|it| last.since(it)))))
+            let mut seen = notes.seen();
+            if let Some(running) = seen.starts.back_mut() {
+                running.followed_to = node.ledger().position();
+            }
+            let left = expiring.map(|(last, id)| (id, time.map(|it| last.since(it))));
+            (seen.look(now, left), node.own_proposal_counts())
         });
-        let mut harmless = look.await?;
+        let (mut harmless, own) = look.await?;
+        // Other members' decisions cost no write.
+        is_unsaved |= std::mem::replace(&mut own_before, own) != own;
         has_just_started = false;
         if !harmless.is_empty() {
             // Most were refused, and must not crowd out one that was granted.

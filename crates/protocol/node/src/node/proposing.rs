@@ -191,6 +191,12 @@ impl Node {
         self.proposals.drawn()
     }
 
+    /// How many proposals this start has signed, and how many of this node's are open. Every verdict on one of
+    /// them changes the pair.
+    pub fn own_proposal_counts(&self) -> (u64, usize) {
+        self.proposals.counts()
+    }
+
     /// Until then its disk may be old or empty.
     pub fn has_been_live(&self) -> bool {
         self.freshness.proven().is_some()

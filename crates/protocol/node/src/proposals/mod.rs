@@ -94,6 +94,11 @@ impl Proposals {
         self.drawn
     }
 
+    /// How many this start has signed, and how many of any start are still open.
+    pub fn counts(&self) -> (u64, usize) {
+        (self.signed.values().sum(), self.open.len())
+    }
+
     pub fn restore(&mut self, proposal: Arc<Proposal>) {
         self.open.insert(proposal.id(), Own { proposal, unflushed: None });
     }
