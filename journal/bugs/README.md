@@ -44,6 +44,17 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [operator8-1: a later part of `register apply` undid what others had changed meanwhile](in-0.4.0/operator8-1-a-later-part-undid-a-change.md)
 - [operator8-5, 7 and 9: two slips in setting the time, and a resume on a full disk](in-0.4.0/operator8-5-7-9-around-setting-the-time.md)
 - [clients8-9 and 11: a boarding that failed left locks unnamed](in-0.4.0/clients8-9-11-a-boarding-left-locks-unnamed.md)
+- [crews-1, crews-2: an open permit said that a lock was off while it was on, and on after it had come off](in-0.4.0/crews-1-an-open-permit-misstated-its-lock.md)
+- [crews-3: a permit said "Board by" to a person with no lock on](in-0.4.0/crews-3-a-permit-with-no-lock.md)
+- [crews-4: a signed boarding was called unsigned or failed, and its lock then went on](in-0.4.0/crews-4-a-signed-boarding-was-called-unsigned.md)
+- [crews-5: a phone said "Safe to board" of the turbine that its owner had called NOT isolated](in-0.4.0/crews-5-safe-beside-ones-own-not-isolated.md)
+- [crews-6: "not isolated" was shown for an isolated turbine with no crew](in-0.4.0/crews-6-not-isolated-of-an-isolated-turbine.md)
+- [crews-7: a NOT isolated on one part of a group was shown as said of each part](in-0.4.0/crews-7-a-report-shown-on-the-wrong-part.md)
+- [crews-8: a partly released group looked whole, and took a new crew](in-0.4.0/crews-8-a-partly-released-group-looked-whole.md)
+- [crews-9 to crews-11: smaller faults of a phone](in-0.4.0/crews-9-smaller-faults-of-a-phone.md)
+- [outside7-1: a sheet's column of groups was ignored, so a string was locked out without one of its turbines](in-0.4.0/outside7-1-a-column-of-groups-was-ignored.md)
+- [outside7-7: an exported people.csv did not survive ordinary editing](in-0.4.0/outside7-7-exported-people-did-not-survive-editing.md)
+- [record8-2: after a crash, a release that was granted late read as granted in time](in-0.4.0/record8-2-a-late-release-read-as-timely.md)
 - [ledger-1, K29, C6: revoking a key made an old drill account for everyone](in-0.4.0/ledger-1-a-drill-accounts-for-a-fire.md)
 - [ledger-5, K18, B4: a lock that waited in a stall did not undo a sighting](in-0.4.0/ledger-5-a-lock-dated-before-a-sighting.md)
 - [ledger-6: a roll call from a cut vanished if its starter had been removed](in-0.4.0/ledger-6-a-roll-call-whose-key-had-ended.md)

@@ -46,11 +46,12 @@ class QuietFiles(http.server.SimpleHTTPRequestHandler):
 
 
 class Site(Fleet):
-    def open(self, register=True, passkeys=WITH_PASSKEYS, string=()):
+    def open(self, register=True, passkeys=WITH_PASSKEYS, string=(), vessels=0):
         """Gives a phone at p001, which is the platform of T1 to T3. T4 is p002's. The `string` is group S1."""
         self.faults, self.string = [], string
         self.passkeys = {name: ec.generate_private_key(ec.SECP256R1()) for name in passkeys}
-        self.tidewatch("fleet", "init", self.folder, "--nodes=4", "--vessels=0", *(self.sheets() if register else []))
+        size = f"--nodes={4 + vessels}", f"--vessels={vessels}"
+        self.tidewatch("fleet", "init", self.folder, *size, *(self.sheets() if register else []))
         self.nodes = {it["name"]: it for it in json.loads((self.folder / "fleet.json").read_text())["nodes"]}
         for name in self.nodes:
             self.start(name)
@@ -99,8 +100,8 @@ class Site(Fleet):
 
 
 class SmallPhone(Phone):
-    def __init__(self, site):
-        super().__init__(site, size=(320, 568))
+    def __init__(self, site, at="p001"):
+        super().__init__(site, size=(320, 568), at=at)
         self.site = site
 
     def get(self, path):

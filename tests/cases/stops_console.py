@@ -112,9 +112,9 @@ def group_is_locked_out_by_passkey_and_its_rows_say_which_part_is_awaited(site):
         phone.says("#verdict", f"3 turbines locked out under {sought.upper()}")
     phone.fill("#turbine", "")
 
-    phone.begin("Release T1")
-    phone.says("#outcome", "Refused")
-    phone.tap("#dismiss")
+    phone.says("#lockouts li:first-child", "T1 S1", never="Release")
+    code, printed = site.command("release T1 @cat")
+    phone.check(f"expected a refusal ({printed})", lambda: code != 0 and "T1" in site.locked(), limit=1)
     phone.press("More about T1")
     phone.says("#people", "Lock on T2")
     phone.press("Override T1")

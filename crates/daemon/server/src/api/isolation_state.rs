@@ -68,6 +68,12 @@ pub(super) fn isolation_state(
             let by = lockout.reported_by.clone().or(word.map(|it| member(it.by)));
             let (who, at) = (by.as_deref().unwrap_or_default(), lockout.retraction.unwrap_or(0));
             let detail = match word {
+                // A report on one part bars every part alike, and only its record names the turbine.
+                Some(_) if ledger.group_of(lockout).is_some() => {
+                    format!(
+                        "{who} says that a part of its group is NOT isolated, at position {at}."
+                    )
+                }
                 Some(_) => format!("{who} says that it is NOT isolated, at position {at}."),
                 None => format!(
                     "{who} said before this lockout that it is NOT isolated. That stands at position {at}."

@@ -57,6 +57,9 @@ pub(super) fn obstacle<'a>(node: &'a Node, now: Now) -> impl Fn(&'a Lockout) -> 
                 Some(it) if it.is_barred() && !lockout.is_barred() => {
                     format!("{turbine} of its group {name} is NOT isolated.")
                 }
+                Some(it) if it.is_barred() && it.retraction == lockout.retraction => {
+                    format!("A part of its group {name} is NOT isolated.")
+                }
                 Some(_) => format!("{turbine} of its group {name} is not known to be isolated, or is held."),
             }
         });

@@ -56,6 +56,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("propose.js", SCRIPT),
     asset!("record.js", SCRIPT),
     asset!("register.js", SCRIPT),
+    asset!("reports.js", SCRIPT),
     asset!("requests.js", SCRIPT),
     asset!("stops.js", SCRIPT),
     asset!("tabs.js", SCRIPT),

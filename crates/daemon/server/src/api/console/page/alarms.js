@@ -5,6 +5,7 @@
 
 import { badge, button, byId, element, setText, showList } from "./dom.js";
 import { propose } from "./propose.js";
+import { reportOn } from "./reports.js";
 import { failedRequests } from "./requests.js";
 import { resume, stopBanners } from "./stops.js";
 import { view } from "./view.js";
@@ -16,6 +17,8 @@ const THIN_MARGIN = 0.05;
 const PINNED_SHARE_MAX = 0.3;
 /** Of more alarms that have ended, a banner names only the turbines. */
 const ENDED_NAMED = 3;
+/** The rows of the lockouts have the rest. */
+const REPORTS_NAMED = 3;
 
 const STATES = {
   live: { kind: "normal", word: "Live" },
@@ -117,9 +120,16 @@ function peopleAtRisk() {
       kind,
       brief: `${mark}: ${turbines.length > 2 ? count(turbines.length, "turbine") : turbines.join(", ")}`,
       headline: raised.length > 1 && several ? several : raised[0].detail,
-      detail: risk === "stop_refused" ? turbines.join(", ") : raised.filter(({ turbine }) => turbine).map(who).join(", "),
+      detail: risk === "stop_refused" ? turbines.join(", ") : raised.filter(({ turbine }) => turbine).map(who).join(", ") + (risk === "not_isolated" ? reports(turbines) : ""),
     };
   });
+}
+
+/** The reasons that were given, and which part of a group was found live. */
+function reports(turbines) {
+  const all = view.ledger.lockouts.filter(({ turbine }) => turbines.includes(turbine)).map((it) => [it.turbine, reportOn(it)]);
+  const telling = all.filter(([, report]) => report?.addsToTheAlarm).slice(0, REPORTS_NAMED);
+  return telling.map(([turbine, { sentence }]) => `. ${turbines.length > 1 ? `${turbine}: ` : ""}${sentence}`).join("");
 }
 
 /** The board has no trace of an alarm that is over, and a reloaded page makes no sound. */

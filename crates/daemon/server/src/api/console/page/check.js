@@ -2,7 +2,7 @@
 
 import { badge, byId, element, setText } from "./dom.js";
 import { decodeQR } from "./noble/noble.min.js";
-import { UnknownRoster, checkDates, verifyPermit } from "./verify.js";
+import { NoCode, UnknownRoster, checkDates, verifyPermit } from "./verify.js";
 import { keptRosters } from "./offline.js";
 import { clock, permitTerms, span } from "./words.js";
 
@@ -22,7 +22,8 @@ function tell(kind, word, ...lines) {
 }
 
 function reject(error) {
-  if (error instanceof UnknownRoster) tell("warning", "Can't tell", error.message);
+  if (error instanceof NoCode) tell("warning", "Not read", error.message);
+  else if (error instanceof UnknownRoster) tell("warning", "Can't tell", error.message);
   else tell("refused", "The permit does NOT hold", error.message);
 }
 

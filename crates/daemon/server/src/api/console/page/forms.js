@@ -4,7 +4,7 @@
 // A field with `options` is a choice among [value, label] pairs, and any other is typed.
 
 import { createPasskey } from "./passkeys.js";
-import { openPermit } from "./permit.js";
+import { boardWith } from "./permit.js";
 import { partsWith } from "./stops.js";
 import { view } from "./view.js";
 
@@ -80,7 +80,7 @@ export const asOwn = (form, person) =>
 export const board = (lockout) => ({
   ...lockOn(lockout),
   caution: "Your lock goes on once the turbine is isolated. Board only when the permit is shown, with your name on it.",
-  handIn: (draft, signing) => openPermit(lockout, [{ draft: draft.id, signing }]),
+  handIn: ({ person }, draft, signing) => boardWith(lockout, person, { draft: draft.id, signing }),
 });
 
 export const lockOff = ({ turbine }, { id, person }) => ({
@@ -129,6 +129,7 @@ export const isolation = ({ id, turbine, retraction }, isolated) => ({
   words: () => `Say that ${turbine} is ${isolated ? "" : "NOT "}isolated`
     + (isolated && retraction ? ` again, though it was not at position ${retraction}` : ""),
   decision: () => ({ kind: "isolation", isolated, ...(isolated ? { lockout: id, after: retraction } : { turbine }) }),
+  label: isolated ? undefined : "Send it now",
   caution: (isolated ? "This is the platform's own word, and people will board on it." : "Anyone may say this. It stops all boarding, and raises the alarm for those aboard.")
     + (isolated && retraction ? " It has been taken back, so make sure of the turbine now, with this open." : ""),
 });
@@ -143,7 +144,7 @@ export const proveDead = ({ id, turbine, retraction }) => ({
     + (retraction ? `, though it was NOT isolated at position ${retraction}` : ""),
   decision: ({ person, hours }) =>
     ({ kind: "prove_dead", lockout: id, person, lasts_s: Math.round(hours * 3600), after: retraction }),
-  caution: "The supervisor signs, and then a controller. People will board on this word, with none from the platform.",
+  caution: "The supervisor signs here, and then a controller, at any node. People will board on this word, with none from the platform.",
 });
 
 export const withdraw = (id, words) => ({

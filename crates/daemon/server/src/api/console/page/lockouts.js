@@ -7,10 +7,12 @@ import { showMap } from "./map.js";
 import { read } from "./node.js";
 import { openPermit } from "./permit.js";
 import { propose } from "./propose.js";
-import { registeredGroups } from "./stops.js";
+import { doubtedHere, reportOn, reportsRead } from "./reports.js";
+import { unconfirmedReports } from "./requests.js";
+import { partsWith, registeredGroups, unlockedPart } from "./stops.js";
 import { LEASE_MS, moment, msSince, now, trust, view } from "./view.js";
 import { showWhereabouts } from "./whereabouts.js";
-import { clock, count, provenBy } from "./words.js";
+import { clock, count, isLike, provenBy } from "./words.js";
 
 /** Only lockouts with no people, no alarm and no word against them are ever left out. */
 const LOCKOUTS_SHOWN = 100;
@@ -29,22 +31,20 @@ let drawnFrom = [];
 
 export function showLockouts(trusted) {
   const { current } = trusted;
-  const { lockouts, safe_to_board, barred = [], isolation_states: states = {}, obstacles = {} } = view.ledger;
+  const { lockouts, barred = [] } = view.ledger;
   const asked = byId("turbine").value.trim().toUpperCase();
   setText("lockouts-note", `${current ? count(lockouts.length, "turbine") : "last known"} · view ${howOld(trusted)}`);
-  const sources = [view.ledger, view.register, current, asked, actedOn, PHONE.matches];
+  const sources = [view.ledger, view.register, current, asked, actedOn, PHONE.matches, reportsRead(), String(unconfirmedReports())];
   if (sources.every((it, at) => it === drawnFrom[at])) return;
   drawnFrom = sources;
 
-  const [sought, safe] = [search(asked), new Set(current ? safe_to_board : [])];
+  const [sought, standingOf] = [search(asked), standings(current)];
   const alarms = Map.groupBy(view.alarms, ({ turbine }) => turbine);
   const all = [
     ...lockouts.map((lockout) => ({
       ...lockout,
-      current,
-      isSafe: safe.has(lockout.turbine),
-      state: states[lockout.turbine],
-      obstacle: obstacles[lockout.turbine],
+      ...standingOf(lockout),
+      isGroupInUse: Boolean(lockout.group) && partsWith(lockout).some((it) => it.dispatch || it.locks.length > 0),
       risks: [...new Set(alarms.get(lockout.turbine)?.map(riskOf))],
       isPersonal: view.register !== null,
       isOnAPhone: PHONE.matches,
@@ -71,6 +71,17 @@ export function showLockouts(trusted) {
   ], (it) => (it.id ? row(it) : barredRow(it)));
   const looks = new Map(all.map((it) => [it.turbine, ["locked", "danger", "occupied", "occupied", "danger"][urgency(it)]]));
   showMap(view.register?.turbines ?? [], { looks, current, sought: sought.turbine });
+}
+
+/** Gives all that decides whether a lockout may be boarded, for its row and for a technician's card. */
+export function standings(current) {
+  const { safe_to_board, isolation_states: states = {}, obstacles = {} } = view.ledger;
+  const [safe, registered] = [new Set(current ? safe_to_board : []), registeredGroups()];
+  return (lockout) => {
+    const [{ turbine, holds, dispatch }, doubted] = [lockout, doubtedHere(lockout)];
+    const [state, obstacle, report, unlocked] = [states[turbine], obstacles[turbine], reportOn(lockout), unlockedPart(lockout, registered)];
+    return { current, isSafe: safe.has(turbine) && !doubted, holds, dispatch, state, obstacle, doubted, report, unlocked };
+  };
 }
 
 /** Red alarms come first, then other alarms, then people, and then turbines that are not isolated. */
@@ -117,17 +128,17 @@ export function doubtAbout(name) {
 function verdict(asked, sought, current) {
   const { lockouts, barred = [] } = view.ledger;
   const isAsked = ({ turbine }) => turbine?.toUpperCase() === asked;
+  const isPending = view.pending.some(({ kind, turbine, turbines = [turbine] }) => kind.startsWith("lockout") && turbines.some(sought.names));
   if (!current) {
-    return ["danger", lockouts.some(isAsked) ? "Unknown: last known to be locked out" : "Unknown: this view is old"];
+    if (lockouts.some(isAsked)) return ["danger", "Unknown: last known to be locked out"];
+    return ["danger", `Unknown: this view is old${isPending ? ". Lockout pending, not in force" : ""}`];
   }
   if (lockouts.some(isAsked)) return ["final", "Locked out"];
   const like = lockouts.find(({ turbine }) => sought.names(turbine));
   if (like) return ["warning", `Did you mean ${like.turbine}? It is locked out`];
   const bar = barred.find(({ turbine }) => sought.names(turbine));
   if (bar) return ["danger", `${bar.turbine} has no lockout, and was said to be NOT isolated`];
-  if (view.pending.some(({ kind, turbine, turbines = [turbine] }) => kind.startsWith("lockout") && turbines.some(sought.names))) {
-    return ["pending", "Lockout pending, not in force"];
-  }
+  if (isPending) return ["pending", "Lockout pending, not in force"];
   const places = lockouts.filter(sought.isOn).map(({ turbine }) => turbine);
   if (places.length > 0) return ["warning", `${asked} ${sought.isPerson ? "has a lock or a crew" : "is"} on ${places.join(", ")}`];
   if (!view.register || sought.turbine) return ["normal", `No lockout under the name ${asked}`];
@@ -138,27 +149,11 @@ function verdict(asked, sought, current) {
   return ["warning", "Not in the register"];
 }
 
-/** Case, punctuation and leading zeros do not tell two names apart, whichever is dropped first. */
-function isLike(one, other) {
-  const unpadded = (name) => name.replace(/(?<!\d)0+(?=\d)/g, "");
-  const gist = (name) => unpadded(name.toUpperCase().replace(/[^A-Z\d]/g, ""));
-  const skeleton = (name) => gist(name).replaceAll("0", "");
-  // Before, between and after those: the zeros in each reading, and whether digits are parted there.
-  const gaps = (name) => {
-    const marked = name.toUpperCase().replace(/(?<=[1-9][^A-Z1-9]*)[^A-Z\d]+(?=\d)/g, "\n");
-    const [few, all, parts] = [gist(unpadded(name)), gist(name), marked].map((it) => it.split(/[A-Z1-9]/));
-    return parts.map((it, at) => ({ few: few[at], all: all[at], isParted: it.includes("\n") }));
-  };
-  const pads = (it, to) => it.isParted && !to.isParted && it.few.length <= to.all.length;
-  const agree = (it, to) => it.few === to.few || it.all === to.all || pads(it, to) || pads(to, it);
-  return skeleton(one) === skeleton(other) && gaps(one).every((it, at) => agree(it, gaps(other)[at]));
-}
-
 /** One line, unless something is amiss. A cell that is too narrow grows downwards. Only the holder and the reason are cut short. */
 function row(lockout) {
   const { turbine, holder, reason, reference, group, since, dispatch, locks, holds = [], current, state, risks } = lockout;
   const noCrew = current && holds.length === 0 ? "No crew" : "Crew unknown";
-  const isBoarded = dispatch || state?.state === "not_isolated";
+  const isBoarded = dispatch || locks.length > 0 || lockout.doubted || lockout.unlocked || state?.state === "not_isolated";
   return element("li.lockout",
     element("strong.turbine", turbine, group && element("small.group", ` ${group}`)),
     element("span.marks",
@@ -176,16 +171,16 @@ function row(lockout) {
 
 const minute = (time) => clock(time, now()).replace(/:\d\d UTC$/, " UTC");
 
-function notes({ holds = [], current, state, obstacle, group, isSafe, dispatch, locks, proved_dead: provedDead, reported_by: reporter }) {
+function notes({ holds = [], current, state, obstacle, group, isSafe, dispatch, locks, report, unlocked, proved_dead: provedDead, reported_by: reporter }) {
   const isAwaited = dispatch || group || locks.length > 0 || state?.why !== "no_word";
   return [
     holds.length > 0 && `Held since a refounding for ${holds.map(heldFor).join(", ")}`,
     current && state?.state === "unknown" && isAwaited && `${state.detail}${state.since ? ` Unknown since ${clock(state.since, now())}.` : ""}`,
-    state?.state === "not_isolated" && !reporter && state.detail,
-    current && obstacle?.part && !obstacle.stop && state?.state === "isolated" && obstacle.detail,
+    state?.state === "not_isolated" && (report?.sentence ?? (!reporter && state.detail)),
+    unlocked?.detail ?? (current && obstacle?.part && !obstacle.stop && state?.state === "isolated" && obstacle.detail),
     provedDead && provenBy(provedDead),
-    reporter && (provedDead && (isSafe || state?.state === "isolated")
-      ? `Before that proving, ${reporter} said that it was not isolated.` : `${reporter} said that it is NOT isolated`),
+    reporter && reporter.split(" ")[0] !== report?.speaker && (provedDead && (isSafe || state?.state === "isolated")
+      ? `Before that proving, ${reporter} said that it was not isolated.` : `${reporter} said that ${group ? "a part of its group" : "it"} is NOT isolated`),
   ].filter(Boolean);
 }
 
@@ -199,13 +194,18 @@ function barredRow({ turbine, reported_by: reporter, current }) {
 
 const heldFor = ({ kind, crew, owner }) => (crew ? `crew ${crew}` : `the ${kind} of ${owner}`);
 
-export function boarding({ isSafe, current, holds, state, obstacle }) {
+/** @param {Record<string, any>} standing As `standings` gives it. */
+export function boarding({ isSafe, current, holds, dispatch, state, obstacle, doubted, unlocked }) {
   if (isSafe) return badge("final", "Safe to board");
   if (holds) return badge("danger", "Do NOT board: held");
-  if (obstacle?.stop && state?.state !== "not_isolated") return badge("danger", "Do NOT board: work stopped");
-  if (!current && state?.state !== "not_isolated") return badge("danger", "Do NOT board on this view");
-  if (obstacle?.part && state?.state === "isolated") return badge("danger", `Do NOT board: see ${obstacle.part}`);
-  return badge("danger", `Do NOT board: ${state?.state === "unknown" ? "isolation unknown" : "not isolated"}`);
+  if (state?.state === "not_isolated") return badge("danger", "Do NOT board: not isolated");
+  if (doubted) return badge("danger", "Do NOT board: you said NOT isolated");
+  if (obstacle?.stop) return badge("danger", "Do NOT board: work stopped");
+  if (!current) return badge("danger", "Do NOT board on this view");
+  if (unlocked) return badge("danger", `Do NOT board: ${unlocked.turbine} is not under this lockout`);
+  if (state?.state !== "isolated") return badge("danger", "Do NOT board: isolation unknown");
+  if (obstacle?.part) return badge("danger", `Do NOT board: see ${obstacle.part}`);
+  return badge("danger", dispatch ? "Do NOT board yet" : "Do NOT board: no crew has been sent");
 }
 
 function action({ turbine }, label, form) {
@@ -236,13 +236,13 @@ function tokenActions(lockout) {
 
 /** The page does not know who holds the phone. The fleet refuses whoever may not. */
 function personalActions(lockout) {
-  const { turbine, dispatch, locks, isOnAPhone, obstacle } = lockout;
+  const { turbine, dispatch, locks, isOnAPhone, isGroupInUse, obstacle, doubted, unlocked } = lockout;
   const offer = (label, form, detail) => action(lockout, label, () => form(lockout, detail));
   return [
-    !obstacle?.stop && (dispatch ? offer("Board", forms.board) : offer("Dispatch", forms.dispatch)),
+    !obstacle?.stop && !doubted && !unlocked && (dispatch ? offer("Board", forms.board) : offer("Dispatch", forms.dispatch)),
     isOnAPhone && offer("Lock on", forms.lockOn),
     ...(isOnAPhone ? locks : []).map((lock) => offer(`Lock off ${lock.person}`, forms.lockOff, lock)),
-    locks.length === 0 && (dispatch ? offer("Clear", forms.clear) : offer("Release", forms.release)),
+    locks.length === 0 && (dispatch ? offer("Clear", forms.clear) : !isGroupInUse && offer("Release", forms.release)),
     permitButton(lockout),
     button("More…", `More about ${turbine}`, () => openMore(lockout)),
   ];

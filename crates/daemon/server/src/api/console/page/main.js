@@ -13,9 +13,10 @@ import { complaint, read, session } from "./node.js";
 import { keepChecker, keepRoster } from "./offline.js";
 import { showOrder, showPending } from "./order.js";
 import { showPermit } from "./permit.js";
-import { propose, showCaution } from "./propose.js";
+import { propose, sendAgain, showCaution } from "./propose.js";
 import { openRecord } from "./record.js";
 import { showRegister } from "./register.js";
+import { refreshReports } from "./reports.js";
 import { refreshRequests, showRequests } from "./requests.js";
 import { lockOutGroup, stopWork } from "./stops.js";
 import { isShown, offerTab, onTabChange, showTabs } from "./tabs.js";
@@ -25,7 +26,7 @@ import { keep, refreshLockouts, refreshMembers, refreshOrder, refreshRegister, t
 import { refreshWhatIf } from "./what-if.js";
 
 /** Alarms first: if a later panel fails to draw, the page still says how far to trust it. */
-const PANELS = [showAlarms, showAnnunciator, showPermit, showCaution, showMore, showRequests, showRegister, showMuster];
+const PANELS = [showAlarms, showAnnunciator, showPermit, showCaution, showMore, () => showRequests(sendAgain), showRegister, showMuster];
 /** These are drawn only while their tab is shown. */
 const TABS = { work: [showMine, showLockouts, showPending], fleet: [showFleet], telemetry: [showTelemetry], record: [showOrder] };
 
@@ -97,6 +98,7 @@ async function signIn() {
   keep(refreshLockouts, 1000, draw);
   keep(refreshMore, 1000, draw);
   keep(refreshRequests, 1000, draw);
+  keep(refreshReports, 1000, draw);
   keep(refreshTrend, 1000, () => {});
   keep(refreshOrder, 1000, draw);
   keep(refreshRegister, 1000, draw);

@@ -75,6 +75,10 @@ export const unsaved = (why) => ["refused", "Not saved", `It may or may not coun
 export const tooLate = ([kind, word, sentence]) =>
   (kind === "refused" ? [kind, word, `The request itself was refused: ${sentence}`]
     : ["refused", "NOT ended", `It had been proposed already, and ${word.startsWith("Final") ? "WAS GRANTED" : "may be granted"}. ${sentence}`]);
+/** @type {Outcome} Of a signed lock that the node holds until the turbine has its isolation report. */
+export const HELD = ["pending", "Signed", "Your lock goes on if the turbine is reported isolated within a minute, even if you close this. Do NOT board yet."];
+/** @type {(detail: string) => string} Why a boarding failed. The node adds which locks were on then, and that goes out of date. */
+export const withoutLocks = (detail) => detail.replace(/\. (This request has hung no lock|No lock of this request|The locks of ).*$/, "");
 /** @type {Outcome} */
 export const EXPIRED = ["refused", "Expired", "It was not signed in time, so it was not proposed. Ask again."];
 

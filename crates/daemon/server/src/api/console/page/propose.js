@@ -2,13 +2,13 @@
 
 import { badge, byId, element, setText, showList } from "./dom.js";
 import { withdraw } from "./forms.js";
-import { complaint, post, read } from "./node.js";
-import { EXPIRED, isPutOff, isRefusal, isUnsaved, named, outcomeOf, retracts, tooLate, unknown, unsaved, warns, withWarning } from "./outcome.js";
+import { Problem, complaint, post, read } from "./node.js";
+import { EXPIRED, HELD, isPutOff, isRefusal, isUnsaved, named, outcomeOf, retracts, tooLate, unknown, unsaved, warns, withWarning, withoutLocks } from "./outcome.js";
 import { Declined, signDraft, signDraftHere } from "./passkeys.js";
-import { forget, keyOfDraft, leaveToDialog, note } from "./requests.js";
+import { forget, heldLocks, keyOfDraft, leaveToDialog, note } from "./requests.js";
 import { LEASE_MS, hasExpired, isOverdue, moment, msSince, trust, view } from "./view.js";
 import { showWhereabouts } from "./whereabouts.js";
-import { allOf, headline } from "./words.js";
+import { allOf, headline, isCountersigned } from "./words.js";
 
 const CUT_OFF = "This view is old. If the node saves this, it stays pending until the node is back with the fleet.";
 const LOST = "This page has lost its node, so this may not be saved at all. Use another node.";
@@ -45,7 +45,8 @@ function guardAgainstSecondTap() {
 }
 
 /** Gives one of the lesser buttons its work or, with none, takes it away. */
-function offerAlso(id, work) {
+function offerAlso(id, work, label) {
+  if (label) setText(id, label);
   byId(id).hidden = !work;
   byId(id).onclick = (event) => event.defaultPrevented || work();
 }
@@ -105,14 +106,14 @@ export const answersTo = (fields) =>
   Object.fromEntries(fields.map(({ name, type }) => [name, type === "checkbox" ? byId(name).checked : byId(name).value.trim()]));
 
 /** Takes one of `forms.js`. */
-export function propose({ fields = [], words, decision, caution, handIn = undefined, needsReason = false, hasReference = false, isAskedAgain = false }) {
+export function propose({ fields = [], words, decision, caution, label = "Continue", handIn = undefined, needsReason = false, hasReference = false, isAskedAgain = false }) {
   const reasonField = { name: "reason", label: needsReason ? "Reason" : "Reason (optional)", optional: !needsReason };
   const asked = [...fields, ...(hasReference ? [REFERENCE] : []), reasonField];
   const self = open(asked);
   const answers = () => answersTo(asked);
   const ask = () => {
     setText("question", `${words(answers())}?`);
-    self.offer(view.register ? "Continue" : words(answers()), confirm);
+    self.offer(view.register ? label : words(answers()), confirm);
   };
   async function confirm() {
     const given = answers();
@@ -124,16 +125,19 @@ export function propose({ fields = [], words, decision, caution, handIn = undefi
         setText("question", self.words);
         setText("dismiss", "Close");
       }
-      Object.assign(self, { key: freshKey(), isRetraction: retracts(request), kind: request.kind });
-      note(self.key, { words: self.words, isRetraction: self.isRetraction });
+      Object.assign(self, { key: freshKey(), isRetraction: retracts(request), kind: request.kind, request });
+      note(self.key, { words: self.words, isRetraction: self.isRetraction, ...(self.isRetraction && { request }) });
       send(self, request);
     } catch (error) {
-      if (!self.isShowing()) return;
-      byId("answers").disabled = false;
-      self.tell("warning", "Not sent", error.message);
-      ask();
+      self.correct("warning", "Not sent", error.message);
     }
   }
+  self.correct = (...outcome) => {
+    if (!self.isShowing()) return;
+    byId("answers").disabled = false;
+    self.tell(...outcome);
+    ask();
+  };
 
   byId("answers").oninput = ask;
   Object.assign(self, { caution, handIn });
@@ -152,6 +156,17 @@ export function propose({ fields = [], words, decision, caution, handIn = undefi
 export function showCaution({ current, state, answers }) {
   if (!opened?.caution) return;
   setText("caution", current || answers || opened.key ? opened.caution : `${opened.caution} ${state === "lost" ? LOST : CUT_OFF}`);
+}
+
+/** For a NOT isolated that the node has not confirmed, and whose dialog was closed. */
+export function sendAgain(key, { words, request }) {
+  const self = Object.assign(open([]), { key, words, request, isRetraction: true, kind: request.kind });
+  setText("question", words);
+  setText("dismiss", "Close");
+  byId("caution").hidden = true;
+  self.offer();
+  note(key, { outcome: null });
+  send(self, request, true);
 }
 
 /** Opens a draft that someone else began, for the next to sign. */
@@ -177,7 +192,12 @@ async function send(self, request, isInDoubt = false) {
     if (isRefusal(error)) {
       const isPending = view.pending.some(({ id }) => id === error.conflictsWith);
       const rival = isPending ? ". That is still pending: it is not agreed, and protects nobody yet." : "";
-      if (!isInDoubt) return conclude(self, ["refused", "Refused", named(error.message) + rival]);
+      if (!isInDoubt) {
+        const refusal = ["refused", "Refused", named(error.message) + rival];
+        conclude(self, refusal);
+        // A slip in one field should not cost the others.
+        return [400, 422].includes(error.status) && self.correct(...refusal);
+      }
       self.offer();
       return self.tell(...unknown(`The first try may have been proposed. The repeat was refused: ${named(error.message)}.`));
     }
@@ -203,6 +223,23 @@ function tellUnsaved(self, { message }) {
   self.tell(...unsaved(message));
 }
 
+/** The node that alone can propose or end a draft, if that is another node. */
+export function otherNodeOf({ via }) {
+  const name = view.members[via]?.name;
+  return name === view.status.name ? undefined : name;
+}
+
+/** All have signed, and the node says that the draft's own node has yet to answer. */
+export const isOnItsWay = ({ needs }) => needs.some((it) => it.endsWith(" to receive these signatures"));
+
+function stillNeeded(draft, isRetraction) {
+  const signers = draft.signed_by.length > 0 ? `Signed by ${draft.signed_by.join(", ")}. ` : "";
+  if (isOnItsWay(draft)) return ["pending", "Signed", `${signers}It is on its way to ${otherNodeOf(draft)}, which may have proposed it. Do not act on it yet.`];
+  const where = !isCountersigned(draft) ? `, at ${view.status.name}` : signers ? ", at any node" : `. The first signs at ${view.status.name}`;
+  const meanwhile = `${isRetraction ? "Do not count on it" : "Nothing is proposed"} until then.`;
+  return [isRetraction ? "warning" : "pending", "To sign", `${signers}It needs ${allOf(draft.needs)}${where}. ${meanwhile}`];
+}
+
 /** Shows what is to be signed, until the last signer has done so here or on a phone of their own. */
 async function gather(self, draft) {
   const [{ key, words, isRetraction }, began] = [self, moment()];
@@ -210,17 +247,16 @@ async function gather(self, draft) {
   /** Those begun here that have not failed. */
   let signings = 0;
   const isOpen = () => self.isShowing() && !draft.decision && !isGone;
-  const tellNeeds = () => self.tell(isRetraction ? "warning" : "pending", "To sign",
-    `${draft.signed_by.length > 0 ? `Signed by ${draft.signed_by.join(", ")}. ` : ""}`
-    + `It needs ${allOf(draft.needs)}, at ${view.status.name}. ${isRetraction ? "Do not count on it" : "Nothing is proposed"} until then.`);
+  const tellNeeds = () => self.tell(...(heldLocks.has(key) ? HELD : stillNeeded(draft, isRetraction)));
   // Answers can cross, and signatures are only ever added.
   const take = (later) => {
     const isNews = later.decision || later.signed_by.length > draft.signed_by.length;
     if (!isOpen() || !(isNews || isOutOfTouch)) return;
     if (isNews) [draft, isSignatureInDoubt] = [later, false];
     isOutOfTouch = false;
-    if (draft.decision) follow(self, draft.renewal ?? draft.decision);
-    else tellNeeds();
+    if (draft.decision) return follow(self, draft.renewal ?? draft.decision);
+    if (isOnItsWay(draft)) self.offer();
+    tellNeeds();
   };
   // Someone else may sign at any time. A draft does not outlive its node, but what it became does.
   async function miss(error) {
@@ -242,6 +278,7 @@ async function gather(self, draft) {
       const last = await post(`drafts/${draft.id}/withdrawal`);
       if (draft.decision) return;
       isGone = true;
+      heldLocks.delete(key);
       if (last.decision) return follow(self, last.decision);
       const remedy = last.to_withdraw ? "end it there too, or withdraw it here" : "end it there too";
       const others = last.signed_by.length ? ` A try at another node still stands: ${remedy}.` : "";
@@ -251,13 +288,32 @@ async function gather(self, draft) {
       if (isOpen()) self.tell("warning", "Not ended", `It may still be signed. ${complaint(error)}`);
     }
   }
+  /** The node has this signature only for as long as one request lasts, so the end of that request settles it. */
+  async function handIn(signature) {
+    heldLocks.set(key, { ...self.request, callOff: endDraft });
+    self.offer();
+    if (self.isShowing()) offerAlso("end-draft", endDraft, "Call it off");
+    tellNeeds();
+    const error = await self.handIn(self.request, draft, signature).then(() => null, (it) => it);
+    // A request that was not answered may still be at work in the node, so its draft is ended.
+    const isAnswered = !error || error instanceof Problem;
+    const last = isGone ? null : await (isAnswered ? read(`drafts/${draft.id}`) : post(`drafts/${draft.id}/withdrawal`)).catch(() => null);
+    heldLocks.delete(key);
+    if (isGone || draft.decision) return;
+    isGone = true;
+    if (last?.decision) return follow(self, last.decision);
+    if (last) return conclude(self, ["refused", "No lock", `This put no lock on, and will not: ${named(withoutLocks(complaint(error)))}`]);
+    self.offer();
+    self.tell(...unknown("The node did not say whether your lock goes on."));
+  }
   const domain = view.register?.domain;
   const signHere = domain && !draft.needs_signing_page && (() => signDraftHere(domain, draft));
   function offerSigning() {
+    if (heldLocks.has(key) || isOnItsWay(draft)) return;
     const isPinned = Boolean(draft.signing_origin);
     self.offer("Sign with passkey", () => sign(isPinned || !signHere ? () => signDraft(draft) : signHere));
     offerAlso("older", isPinned && signHere && (() => sign(signHere)));
-    offerAlso("end-draft", draft.signed_by.length > 0 && endDraft);
+    offerAlso("end-draft", draft.signed_by.length > 0 && !otherNodeOf(draft) && endDraft, "End this draft");
   }
   async function sign(askPhone) {
     signings++;
@@ -265,7 +321,7 @@ async function gather(self, draft) {
     try {
       const signature = await askPhone();
       note(key, { words, isRetraction, draft: draft.id, isUnsigned: false });
-      if (self.handIn) self.handIn(draft, signature);
+      if (self.handIn) await handIn(signature);
       else take(await post(`drafts/${draft.id}/signatures`, signature));
     } catch (error) {
       signings--;
@@ -295,7 +351,7 @@ async function gather(self, draft) {
       if (shown && isOpen()) showWhereabouts("signing-for", shown);
     }
     const isInformed = !isForOthers || shown !== null;
-    if (isOpen() && !isRetraction && !isOutOfTouch && !isSignatureInDoubt && hasExpired(draft, msSince(began))) {
+    if (isOpen() && !isRetraction && !isOutOfTouch && !isSignatureInDoubt && !isOnItsWay(draft) && !heldLocks.has(key) && hasExpired(draft, msSince(began))) {
       self.offer();
       self.tell(...EXPIRED);
     } else if (isInformed && !self.work && isOpen()) {

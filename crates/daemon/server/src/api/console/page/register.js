@@ -2,7 +2,7 @@
 
 import { button, byId, element, setText, showList, showRows } from "./dom.js";
 import * as forms from "./forms.js";
-import { join, propose } from "./propose.js";
+import { isOnItsWay, join, otherNodeOf, propose } from "./propose.js";
 import { now, view } from "./view.js";
 import { allOf, count, headline } from "./words.js";
 
@@ -38,7 +38,7 @@ export function showRegister({ state }) {
   showList(byId("register-actions"), Object.keys(ACTIONS), (label) =>
     button(`${label}…`, label, () => propose(ACTIONS[label]())));
   showRows("offers", offers, offerRow);
-  showRows("drafts", drafts, draftRow);
+  showRows("drafts", drafts.map((draft) => ({ draft, from: otherNodeOf(draft) })), draftRow);
 }
 
 function offerRow(offer) {
@@ -51,11 +51,11 @@ function offerRow(offer) {
     !isHere && element("span.buttons.operator", button("Enrol…", `Enrol ${person}`, () => propose(forms.enrol(offer)))));
 }
 
-function draftRow(draft) {
+function draftRow({ draft, from }) {
   const { words, signed_by, needs } = draft;
   return element("li.waiting",
     element("span.what",
       element("span", headline(draft)),
-      element("small", `signed by ${signed_by.join(", ")} · needs ${allOf(needs)}`)),
-    element("span.buttons.operator", button("Read and sign…", `Read and sign: ${words[0]}`, () => join(draft))));
+      element("small", `${from ? `begun at ${from} · ` : ""}signed by ${signed_by.join(", ")} · needs ${allOf(needs)}`)),
+    !isOnItsWay(draft) && element("span.buttons.operator", button("Read and sign…", `Read and sign: ${words[0]}`, () => join(draft))));
 }

@@ -6,7 +6,7 @@
 
 import { badge, button, byId, element, showRows } from "./dom.js";
 import { read, session } from "./node.js";
-import { EXPIRED, isUnsaved, outcomeOf, retracts, unknown, unsaved, withWarning } from "./outcome.js";
+import { EXPIRED, HELD, isUnsaved, outcomeOf, retracts, unknown, unsaved, withWarning } from "./outcome.js";
 import { LEASE_MS, hasExpired, isOurs, view } from "./view.js";
 import { describe } from "./words.js";
 
@@ -16,6 +16,7 @@ import { describe } from "./words.js";
  * @typedef {object} Note
  * @property {string} words
  * @property {boolean} isRetraction
+ * @property {Answer} [request] Of a NOT isolated, so that it can be sent again.
  * @property {string} [draft] The id of its draft.
  * @property {boolean} [isUnsigned] Its draft needs a signature, and none has left this page.
  * @property {string} [id] The decision that it became.
@@ -31,6 +32,11 @@ import { describe } from "./words.js";
 const notes = new Map(JSON.parse(sessionStorage.getItem("requests") ?? "[]"));
 /** Decisions whose end has been seen, though the view may yet list them as pending. */
 const seen = new Set();
+/**
+ * Signed locks that the node holds for a boarding, by idempotency key. A reload ends their requests, so they are not stored.
+ * @type {Map<string, { lockout: string, person: string, callOff: () => void }>}
+ */
+export const heldLocks = new Map();
 /** @type {() => string | undefined} */
 let keyInDialog = () => undefined;
 
@@ -73,6 +79,10 @@ export const keyOfDraft = (id) => [...notes].find(([, { draft }]) => draft === i
 /** @param {typeof keyInDialog} which */
 export const leaveToDialog = (which) => void (keyInDialog = which);
 
+/** @returns {string[]} The turbines that this tab has called NOT isolated, with no word that the fleet has agreed. */
+export const unconfirmedReports = () =>
+  [...notes.values()].flatMap(({ request, outcome }) => (request && !outcome?.[1].startsWith("Final") ? [request.turbine] : []));
+
 const unattended = () => [...notes].filter(([key]) => key !== keyInDialog());
 const pending = () => /** @type {Answer[]} */ (view.pending);
 
@@ -105,7 +115,7 @@ async function lookUp(key, noted) {
   // A refusal is worded from the view, which may be a moment behind.
   if (record) return { id, outcome: outcomeOf(record), isOver: !(/** @type {Answer} */ (view).ledger.position < record.position) };
   if (draft?.signed_by.length) return { outcome: hasExpired(draft) ? EXPIRED : null };
-  return { outcome: unanswered(noted) };
+  return { outcome: heldLocks.has(key) ? HELD : unanswered(noted) };
 }
 
 /** @type {(noted: Note) => Outcome} */
@@ -133,18 +143,21 @@ export async function refreshRequests() {
   store();
 }
 
-const told = () => unattended().flatMap(([key, { words, isRetraction, outcome }]) =>
-  (outcome ? [{ key, words, isRetraction, outcome: withWarning(outcome, isRetraction) }] : []));
+const told = () => unattended().flatMap(([key, { words, isRetraction, outcome, request, id }]) =>
+  (outcome ? [{ key, words, isRetraction, outcome: withWarning(outcome, isRetraction), request: id ? undefined : request, isHeld: heldLocks.has(key) }] : []));
 
 /** Those that did not plainly succeed. */
 export const failedRequests = () => told().filter(({ outcome }) => outcome[0] !== "final");
 
-export function showRequests() {
+/** @param {(key: string, row: { words: string, request?: Answer }) => void} sendAgain */
+export function showRequests(sendAgain) {
   const rows = told().toReversed();
   /** @type {HTMLElement} */ (byId("requests-panel")).hidden = rows.length === 0;
-  showRows("requests", rows, (/** @type {typeof rows[0]} */ { key, words, outcome: [kind, word, sentence] }) =>
+  showRows("requests", rows, (/** @type {typeof rows[0]} */ { key, words, outcome: [kind, word, sentence], request, isHeld }) =>
     element("li",
       element("span.what", element("strong", words), element("span", sentence)),
       badge(kind, word),
-      button("Dismiss", `Dismiss: ${words}`, () => forget(key))));
+      request && Object.assign(button("Send again", `Send again: ${words}`, () => sendAgain(key, { words, request })), { className: "primary" }),
+      isHeld ? button("Call it off", `Call off: ${words}`, () => heldLocks.get(key)?.callOff())
+        : button("Dismiss", `Dismiss: ${words}`, () => forget(key))));
 }

@@ -1,7 +1,7 @@
 // @ts-check
 // Stops of work and groups of turbines: what the page says of them, and their forms.
 
-import { now, view } from "./view.js";
+import { me, now, view } from "./view.js";
 import { area, clock, count, someOf } from "./words.js";
 
 /** @typedef {import("./outcome.js").Answer} Answer */
@@ -35,6 +35,24 @@ export function partsWith(lockout) {
   return ids ? lockouts.filter((/** @type {Answer} */ { id }) => ids.includes(id)) : [lockout];
 }
 
+/**
+ * A turbine of a lockout's group that is not locked out. The node names such a turbine only once a crew has been sent.
+ * @param {Answer} lockout
+ * @param {Map<string, string[]>} registered
+ * @returns {{ turbine: string, detail: string } | undefined}
+ */
+export function unlockedPart({ id, group }, registered = registeredGroups()) {
+  const { groups = [], lockouts } = known().ledger;
+  /** @type {Answer[] | undefined} */
+  const parts = group && groups.find((/** @type {Answer} */ it) => it.parts.some((/** @type {Answer} */ part) => part.lockout === id))?.parts;
+  if (!parts) return undefined;
+  const released = parts.find((it) => it.released)?.turbine;
+  if (released) return { turbine: released, detail: `${released} of its group ${group} has been RELEASED. Release the other parts, and lock the group out again.` };
+  const isIn = (/** @type {Answer[]} */ list, /** @type {string} */ name) => list.some((it) => it.turbine === name);
+  const joined = registered.get(group)?.find((it) => !isIn(parts, it) && !isIn(lockouts, it));
+  return joined ? { turbine: joined, detail: `${joined} has JOINED its group ${group}, and is not locked out. Lock ${joined} out, and isolate it.` } : undefined;
+}
+
 /** @param {Answer} stop */
 const stopInWords = ({ group, reason }) => `WORK IS STOPPED in ${area(group)}${reason ? `: ${reason.replace(/\.$/, "")}` : ""}.`;
 
@@ -43,10 +61,9 @@ const BANNERS_ON_A_PHONE = 2;
 
 /** @param {Answer} stop */
 function concernsMe({ id, group }) {
-  const { register, who, ledger } = known();
-  const me = register.people.find((/** @type {Answer} */ { name }) => name === who.name);
+  const [{ ledger }, { name, crew }] = [known(), me()];
   const isMine = (/** @type {Answer} */ { dispatch, locks }) =>
-    (me.crew && dispatch?.crew === me.crew) || locks.some((/** @type {Answer} */ { person }) => person === me.name);
+    (crew && dispatch?.crew === crew) || locks.some((/** @type {Answer} */ { person }) => person === name);
   return !group || ledger.lockouts.filter(isMine).some((/** @type {Answer} */ { turbine }) => ledger.obstacles?.[turbine]?.stop === id);
 }
 

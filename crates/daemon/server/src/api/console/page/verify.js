@@ -17,6 +17,8 @@ const CLOCK_ERROR_MAX_MS = 60_000;
 
 /** The permit may be sound, but the rosters that are known here, or this phone's clock, can't vouch for it. */
 export class UnknownRoster extends Error {}
+/** Nothing was checked. */
+export class NoCode extends Error {}
 
 /** Gives what the permit says, or throws why it does not hold. `rosters` are answers of `/v1/attesters`, newest first. */
 export function verifyPermit(text, rosters) {
@@ -111,7 +113,7 @@ function rootOf(leaf, siblings, otherPeaks, size) {
 function decode(text) {
   const [digits, another] = new Set([...text.matchAll(CODE)].map((match) => match[1]));
   if (another) throw new Error("There is more than one permit's code in it.");
-  if (!digits) throw new Error("There is no permit's code in it.");
+  if (!digits) throw new NoCode("There is no permit's code in it.");
   try {
     const { take, number, string, list, option, members, struct, end } = reader(base32nopad.decode(digits));
     const digest = () => take(32);

@@ -95,6 +95,12 @@ export function hasExpired({ id, expires_at, signed_by, request }, ageMs = 0) {
   return now() > end && (signed_by.length > 0 ? view.drafts.every((it) => it.id !== id) : ageMs > end - request.consent.at);
 }
 
+/**
+ * The person in the register whose name the token has.
+ * @returns {any}
+ */
+export const me = () => view.register?.people.find(({ name }) => name === view.who.name);
+
 /** Whether this token asked for it, at this node. */
 export const isOurs = (record) => record.author === view.status.name && record.operator === view.who.name;
 

@@ -27,6 +27,22 @@ export const count = (number, noun) => `${number} ${noun}${number === 1 ? "" : "
 /** Shortens the ids in a sentence to the length that the commands print. */
 export const briefly = (sentence) => sentence.replace(/\b([0-9a-f]{12})[0-9a-f]{52}\b/g, "$1");
 
+/** Case, punctuation and leading zeros do not tell two names apart, whichever is dropped first. */
+export function isLike(one, other) {
+  const unpadded = (name) => name.replace(/(?<!\d)0+(?=\d)/g, "");
+  const gist = (name) => unpadded(name.toUpperCase().replace(/[^A-Z\d]/g, ""));
+  const skeleton = (name) => gist(name).replaceAll("0", "");
+  // Before, between and after those: the zeros in each reading, and whether digits are parted there.
+  const gaps = (name) => {
+    const marked = name.toUpperCase().replace(/(?<=[1-9][^A-Z1-9]*)[^A-Z\d]+(?=\d)/g, "\n");
+    const [few, all, parts] = [gist(unpadded(name)), gist(name), marked].map((it) => it.split(/[A-Z1-9]/));
+    return parts.map((it, at) => ({ few: few[at], all: all[at], isParted: it.includes("\n") }));
+  };
+  const pads = (it, to) => it.isParted && !to.isParted && it.few.length <= to.all.length;
+  const agree = (it, to) => it.few === to.few || it.all === to.all || pads(it, to) || pads(to, it);
+  return skeleton(one) === skeleton(other) && gaps(one).every((it, at) => agree(it, gaps(other)[at]));
+}
+
 export function someOf(names) {
   const shown = names.slice(0, 5).join(", ");
   return names.length > 5 ? `${shown} and ${names.length - 5} more` : shown;
@@ -40,6 +56,9 @@ export function allOf(signers) {
   };
   return [...new Set(signers)].map(worded).join(" and ");
 }
+
+/** The second signer of such a draft may be at any node. */
+export const isCountersigned = ({ kind }) => kind === "prove_dead" || kind === "override";
 
 /** A draft in one line. The words that are signed for a handover give only the id of what is handed over. */
 export function headline({ kind, words, turbine, request: { consent } }) {
