@@ -196,7 +196,7 @@ def in_a_cut_the_register_is_exported_only_as_stale_and_no_sheet_is_applied(site
     restart(site, "v001")
     heal()
     until("the vessel to be live", lambda: site.get("/v1/status", "v001")["state"] == "live", 120)
-    return expect(*checks, says(site, "register diff old", FINAL, "- crew C9 is not in the sheet", "v001"))
+    return expect(*checks, says(site, "register diff old", FINAL, "crew C9 has changed since this sheet", "v001"))
 
 
 if __name__ == "__main__":

@@ -119,7 +119,7 @@ function peopleAtRisk() {
     return raised.length > 0 && {
       kind,
       brief: `${mark}: ${turbines.length > 2 ? count(turbines.length, "turbine") : turbines.join(", ")}`,
-      headline: raised.length > 1 && several ? several : raised[0].detail,
+      headline: several && raised.some(({ detail }) => detail !== raised[0].detail) ? several : raised[0].detail,
       detail: risk === "stop_refused" ? turbines.join(", ") : raised.filter(({ turbine }) => turbine).map(who).join(", ") + (risk === "not_isolated" ? reports(turbines) : ""),
     };
   });
