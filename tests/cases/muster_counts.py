@@ -6,8 +6,10 @@ The fleet is that of stop_work.py. Each story ends by showing that a fresh sight
 """
 
 import json
+import os
 import shutil
 import signal
+import subprocess
 import sys
 import time
 
@@ -252,30 +254,55 @@ def muster_names_a_dark_vessel_that_was_removed_until_the_next_roll_call(site):
     return expect(*checks)
 
 
+def found_by_satellite(site, count, register):
+    """Every node is behind one of the lab's geostationary links, and p001's is thin."""
+    machine = "10.9.0.1"
+    at = [{"peer": f"{machine}:{7400 + n}", "api": f"127.0.0.1:{9400 + n}"} for n in range(count)]
+    links = [{"peer": it["peer"], "vessel": False, "up_kbit": 2000, "down_kbit": 2000} for it in at]
+    links[0].update(down_kbit=128)
+    (site.dir / "at.json").write_text(json.dumps(at))
+    (site.dir / "links.json").write_text(json.dumps(links))
+    subprocess.run(["ip", "address", "replace", f"{machine}/32", "dev", "lo"], check=True)
+    site.spawn("links", [edges.BIN / "tidewatch-lab", "links", "links.json", "--machine", machine])
+    until("the links", lambda: site.log("links"))
+    sheets(site, "register", register)
+    layout = "--nodes", count, "--vessels", 0, "--addresses", "at.json"
+    site.must("fleet", "init", "fleet", *layout, "--register", "register", "--domain", "localhost")
+    site.nodes = {it["name"]: it for it in json.loads((site.dir / "fleet/fleet.json").read_text())["nodes"]}
+    for step in site.start, site.await_live:
+        for name in site.nodes:
+            step(name)
+
+
 @case
 def muster_names_each_member_whose_sighting_it_lacks_just_after_a_cut(site):
-    """The members are in reach again before their sightings have come, since the reader is paused as the cut ends."""
-    found(site)
-    signed_at, wrong = {"ada": "p002", "bo": "p003", "dag": "v001"}, []
-    for place in ["T040", "T041"] * 2:
-        bridges.cut(site, "p001")
+    """By satellite, members are in reach again a round trip or two before their sightings have come."""
+    signed_at = {f"walker{chr(97 + n)}": f"p{2 + n:03}" for n in range(15)}
+    rows = "".join(f"{it},{it},technician,,\n" for it in signed_at)
+    found_by_satellite(site, 16, people.REGISTER | {"people.csv": people.REGISTER["people.csv"].rstrip() + "\n" + rows})
+    wrong = []
+    for place in "T044", "T043", "T044":
+        drop = [["INPUT", "-p", "udp", side, "7400", "-j", "DROP"] for side in ("--sport", "--dport")]
+        for rule in drop:
+            subprocess.run(["iptables", "-A", *rule], check=True)
+        time.sleep(20)
         for person, node in signed_at.items():
-            do(site, f"transfer {person} --to {place} @sam", node=node)
-        site.running["p001"].send_signal(signal.SIGSTOP)
-        time.sleep(25)
+            post(site, "/v1/observed", {"updates": [{"key": f"{node}/log", "set": os.urandom(1000).hex()}]}, node)
+            site.must("transfer", person, "--to", place, *people.keys("sam"), node=node)
+        time.sleep(5)
         bridges.heal()
-        site.running["p001"].send_signal(signal.SIGCONT)
 
-        def is_up_to_date():
+        def is_whole():
             seen = site.get("/v1/muster?stale=true")
             old = [it["person"] for it in seen["people"] if it["person"] in signed_at and it["place"]["name"] != place]
             wrong.extend(it for it in old if seen["current"] and signed_at[it] not in seen["unheard"])
             return not old and seen["current"] and not seen["unheard"]
 
         ends = time.monotonic() + 120
-        while not is_up_to_date():
+        while not is_whole():
             assert time.monotonic() < ends, "the muster never became whole"
-    return expect(("in an old place with no warning", wrong, []))
+            time.sleep(0.02)
+    return expect(("in an old place with no warning", sorted(set(wrong)), []))
 
 
 if __name__ == "__main__":
