@@ -33,9 +33,23 @@ A second test tells each story under two sets of clocks, and demands the same co
 
 The stories use the crate's real drafting, deleting and counting, over an outline of the ledger and of observed state. The reading of real entries and signatures is tested on real processes, in `tests/cases/muster_*.py`.
 
+## Cost
+
+Five real processes with 3,000 people in a roll call, each signing for themself at one node, on a machine with a load of over 100. Times are that node's processor time, from one run each. The builds differ, so the ratio overstates the cost.
+
+| | 0.4.0, a release build | This design, a debug build |
+|---|---|---|
+| One of the last 300 answers, drafted and saved | 10 ms | 32 ms |
+| The console's 200 rows | 8 ms | 18 ms |
+| Keys and values of one answer | | 727 bytes, of which the note is 233 |
+
+Most of that time goes to reading every held declaration again, to see whether it has changed or gone. A note of what changed in observed state since the last read would remove that.
+
 ## What failed
 
 - Takings back were at first deleted only while no roll call was open. A simulated year of daily drills left 103 sightings of one person, since one node signed only during roll calls. A taking back that a later one repeats now goes at any time.
 - That deletion spared the takings back that answers named, and not those that a draft named. About one fresh story in 3,500 then needed a second sighting at its healthy end. A taking back now stays for as long as an earlier one of its stream does.
 - A taking back that was a month old, and that a sound sighting had replaced, was deleted while its node knew of no roll call. One fresh story in 20,000 then accounted for a person wrongly. Each node now keeps its last taking back of each person for good.
+- A sighting whose note had been forged was read as one of 0.4.0. With over seven roll calls open, dates chose which of them it answered, and one story showed a count that differed with the clocks. Such a sighting now answers nothing.
+- The first case for a muster just after a cut passed on 0.4.0, on loopback and by satellite alike. It fails there only once the reader's link is thin.
 - Sightings that do not name each other were at first ranked by date alone. A taking back from an empty disk is dated 1970, so the row said `v001` of a person who was unaccounted for. A taking back now comes first.

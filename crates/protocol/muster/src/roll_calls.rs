@@ -103,6 +103,7 @@ impl OpenRollCall {
             && !sighting.takes_back()
             && match sighting.signed_seen() {
                 Some(seen) => seen.roll_calls.contains(&self.key),
+                None if sighting.seen().is_some() => false,
                 None => !self.is_reopened && answers.contains(&self.start.seal),
             }
     }

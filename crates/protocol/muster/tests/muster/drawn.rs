@@ -12,7 +12,7 @@ use crate::by_dates;
 use crate::world::{Decided, Entry, MINUTE, NODES, PEOPLE, Shown, Signed, World};
 
 const STEPS: usize = 120;
-const ONCE_FAILED: [u64; 3] = [1_007_597, 1_013_591, 1_017_572];
+const ONCE_FAILED: [u64; 4] = [1_007_597, 1_013_591, 1_017_572, 2_006_743];
 const KEYS: usize = 4;
 const DAY: i64 = 24 * 60 * MINUTE;
 
@@ -229,7 +229,10 @@ fn nobody_is_accounted_for_unseen_and_after_the_faults_one_sighting_accounts_for
 fn no_clock_stall_or_setting_of_the_time_changes_a_count() {
     for seed in seeds() {
         let [one, other] = [seed, seed + 1].map(|it| Story::new(seed, it, false).tell(count));
-        assert!(one.is_ok() && one == other, "seed {seed}");
+        let [one, other] =
+            [one, other].map(|it| it.unwrap_or_else(|fault| panic!("seed {seed}: {fault}")));
+        let differs = one.iter().zip(&other).enumerate().find(|(_, (one, other))| one != other);
+        assert_eq!(differs, None, "seed {seed}");
     }
 }
 

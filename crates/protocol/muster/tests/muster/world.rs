@@ -224,7 +224,13 @@ impl World {
     ) -> Signed {
         let people = Vec::from_iter(people.iter().copied().map(person));
         let (seen, roll_calls) = (self.seen(node, &people), self.roll_calls(node));
-        let seals = roll_calls.open.iter().map(|it| it.start.seal).take(ROLL_CALLS_NAMED_MAX);
+        let open = self.open_ids(node);
+        let seals = self
+            .signed
+            .iter()
+            .map(|it| &it.declared)
+            .filter(|it| open.contains(&it.id))
+            .map(|it| it.seal);
         let answers =
             if self.nodes[node].is_old { seals.collect() } else { seen.answers(&roll_calls) };
         let place = match at {
