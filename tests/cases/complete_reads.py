@@ -404,7 +404,7 @@ def alarm_that_only_a_vessel_had_when_its_author_lost_its_disk_is_shown_everywhe
     time.sleep(0.5)
     author.kill()
     fleet.block("unheard", [])
-    author.restart("empty") if trigger else author.start()
+    author.restart("empty" if trigger else "same")
     save(author, {"key": "p002/wind", "set": 3})
     reaches([reader], "p002/wind", 3)
     time.sleep(60)
