@@ -100,7 +100,7 @@ def rush_of_150_a_second_leaves_the_order_going_control(programs):
 
 def thin_link_return(programs, decisions):
     """A vessel on 64 kbit/s is cut off while a supervisor signs so many lockouts and releases."""
-    outside.THIN_KBIT = 64
+    outside.THIN_KBIT = outside.THIN_UP_KBIT = 64
     with fleet_of(7, programs, register=True, thin=1) as fleet:
         others, (vessel,) = fleet.nodes, fleet.followers
 
@@ -110,7 +110,7 @@ def thin_link_return(programs, decisions):
                 node.decide(kind="release", lockout=node.decide(kind="lockout", turbine=f"T{number}"))
 
         each(lambda it: work(it, 2), range(10))
-        assert until(lambda: vessel.status().get("lean") and vessel.status().get("state") == "live", 150)
+        assert until(lambda: (it := vessel.call("GET", "/v1/status", raw=True))["lean"] and it["state"] == "live", 150)
         with fleet.cut([vessel]):
             each(lambda it: work(it, decisions // 140), range(70))
             time.sleep(20)

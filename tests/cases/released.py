@@ -204,28 +204,52 @@ def a_permit_of_0_3_0_verifies_only_if_it_rests_on_a_word(program):
         assert verify("T1").returncode == 1, verify("T1")
 
 
-def a_fleet_of_0_3_0_is_upgraded_node_by_node(program):
+def upgrade_node_by_node(fleet, program, then, after_each=lambda: None):
     """Both releases judge what both propose, and neither could decide alone from the second step to the third."""
+    old = fleet.program
+    for step, name in enumerate(ALL):
+        fleet.kill(name)
+        fleet.program = program
+        fleet.start(name)
+        fleet.await_live(*ALL)
+        for place, via in enumerate(ALL):
+            fleet.program, turbine = (program if place <= step else old), f"S1{step}{place}"
+            fleet.run(via, f"isolated {turbine} --no-longer @ada", f"lockout {turbine} @sam")
+            fleet.run("p001", f"isolated {turbine} --no-longer")
+            write(fleet, via, {"key": "fleet/mixed", "add": 1})
+        assert_one_order(fleet, ALL, then)
+        count = lambda name: fleet.get(name, "/v1/observed?key=fleet/mixed")["values"][0]["value"]
+        until("every add", lambda: all(count(name) == (step + 1) * len(ALL) for name in ALL))
+        digests = lambda: {fleet.get(name, "/v1/status")["observed_digest"] for name in ALL}
+        until("one digest at both releases", lambda: len(digests()) == 1)
+        after_each()
+
+
+def a_fleet_of_0_3_0_is_upgraded_node_by_node(program):
     with tempfile.TemporaryDirectory() as scratch:
-        old = Path(os.environ["EARLIER"], "0.3.0/tidewatch")
-        fleet = found(old, Path(scratch), "0.3.0")
+        fleet = found(Path(os.environ["EARLIER"], "0.3.0/tidewatch"), Path(scratch), "0.3.0")
         then = answers(fleet)
-        for step, name in enumerate(ALL):
-            fleet.kill(name)
-            fleet.program = program
-            fleet.start(name)
-            fleet.await_live(*ALL)
-            for place, via in enumerate(ALL):
-                fleet.program, turbine = (program if place <= step else old), f"S1{step}{place}"
-                fleet.run(via, f"isolated {turbine} --no-longer @ada", f"lockout {turbine} @sam")
-                fleet.run("p001", f"isolated {turbine} --no-longer")
-                write(fleet, via, {"key": "fleet/mixed", "add": 1})
-            assert_one_order(fleet, ALL, then)
-            count = lambda name: fleet.get(name, "/v1/observed?key=fleet/mixed")["values"][0]["value"]
-            until("every add", lambda: all(count(name) == (step + 1) * len(ALL) for name in ALL))
-            digests = lambda: {fleet.get(name, "/v1/status")["observed_digest"] for name in ALL}
-            until("one digest at both releases", lambda: len(digests()) == 1)
+        upgrade_node_by_node(fleet, program, then)
         leave_the_rules_that_give_no_permit(fleet, then, "0.3.0", 8)
+        fleet.kill(*ALL)
+
+
+def a_fleet_of_0_4_0_is_upgraded_node_by_node_and_keeps_its_permits_alarm_and_roll_call(program):
+    with tempfile.TemporaryDirectory() as scratch:
+        fleet = found(Path(os.environ["EARLIER"], "0.4.0/tidewatch"), Path(scratch), "0.4.0")
+        were_safe = board_and_start_a_roll_call(fleet)
+
+        def assert_nothing_has_ended():
+            for name in ALL:
+                get = lambda path, name=name: fleet.get(name, path)
+                until(f"{were_safe} to be safe at {name}", lambda: get("/v1/lockouts")["safe_to_board"] == were_safe)
+                is_for_bo = lambda it: (it["kind"], it["turbine"], it["people"]) == ("not_isolated", "T1", ["bo"])
+                until(f"Bo's alarm at {name}", lambda: any(map(is_for_bo, get("/v1/alarms")["alarms"])))
+                assert get("/v1/lockouts/T9/permit")["code"] and get("/v1/muster")["roll_calls"]
+
+        upgrade_node_by_node(fleet, program, answers(fleet), assert_nothing_has_ended)
+        bring_in_rules(fleet, RULES_OF["0.4.0"], RULES_NEWEST)
+        assert_nothing_has_ended()
         fleet.kill(*ALL)
 
 
@@ -266,6 +290,7 @@ CASES = [
     what_0_4_0_stored_opens_whole_and_stays_safe_through_the_move_to_rules_9,
     a_permit_of_0_3_0_verifies_only_if_it_rests_on_a_word,
     a_fleet_of_0_3_0_is_upgraded_node_by_node,
+    a_fleet_of_0_4_0_is_upgraded_node_by_node_and_keeps_its_permits_alarm_and_roll_call,
     with_no_register_a_node_of_0_3_0_still_misses_the_dead_bridge_of_an_upgraded_platform,
 ]
 
