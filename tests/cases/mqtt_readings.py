@@ -16,7 +16,7 @@ from collections.abc import Iterator
 
 import edges
 from bridge_history import await_value, connect, level, say, settled, stamp
-from bridges import MAP, cut, follow_wind, heal, mark, metric, reading, send_metrics
+from bridges import MAP, ask_for_a_birth, cut, follow_wind, heal, mark, metric, reading, send_metrics
 from connectors_cases import passes_for_good, shown
 from edges import Site, until, within
 from field_gateways import Link
@@ -39,6 +39,13 @@ def bridged(site: Site, *work: str, nodes: int = 1, settings: str = "") -> None:
     site.start_broker(settings=settings)
     site.start_bridge(*work or MAP)
     level(site)
+
+
+def stop_bridge(site: Site) -> None:
+    """Once it has noted all that came so far as saved, which it does before it takes more."""
+    level(site)
+    level(site)
+    site.end("bridge", signal.SIGTERM)
 
 
 class Sensors:
@@ -76,8 +83,7 @@ def held_subscription_story(site: Site, answers: int, fails: bool) -> Verdict:
     bridged(site)
     sensors = Sensors(site, 10)
     sensors.say(10)
-    mark(site, 1)
-    site.end("bridge", signal.SIGTERM)
+    stop_bridge(site)
     is_held, goes_on, seen = threading.Event(), threading.Event(), []
 
     def hold(packet: bytes) -> bytes:
@@ -119,10 +125,9 @@ def retained_readings_that_come_amid_the_subscriptions_are_saved_once(site: Site
 def retained_readings_are_saved_after_a_change_to_mqtt_3(site: Site) -> Verdict:
     bridged(site)
     sensors = Sensors(site, 10)
-    for turn in range(2):
+    for _ in range(2):
         sensors.say(20)
-        mark(site, turn)
-        site.end("bridge", signal.SIGTERM)
+        stop_bridge(site)
         sensors.say(20)
         site.start_bridge(*MAP, "--mqtt-version", "3.1.1")
     sensors.say(20)
@@ -217,6 +222,35 @@ def shared_set_of_a_dead_bridge_turns_stale_after_a_removal_elsewhere(site: Site
     return bool(is_stale), f"its bridge is dead, and p003 shows {shown(site, 'fleet/alarms', 'p003')}"
 
 
+def replayed_alarm_story(site: Site, is_timed: bool) -> Verdict:
+    """A broker writes down a queue with an unsent insert. The alarm clears, and the broker crashes."""
+    bridged(site)
+    tell = lambda change: say(site, "scada/alarms", change | ({"timestamp": now_ms()} if is_timed else {}))
+    site.end("bridge", signal.SIGTERM)
+    tell({"insert": "GAS"})
+    site.end("broker", signal.SIGTERM)
+    site.start_broker()
+    site.start_bridge(*MAP)
+    tell({"remove": "GAS"})
+    stop_bridge(site)
+    site.end("broker")
+    site.start_broker()
+    site.start_bridge(*MAP)
+    level(site)
+    it = settled(site, "p001/alarms")
+    return it["value"] == [], f"the alarm has cleared, and the set is {it}"
+
+
+@case
+def dated_alarm_stays_cleared_when_a_crashed_broker_replays_it(site: Site) -> Verdict:
+    return replayed_alarm_story(site, is_timed=True)
+
+
+@case
+def undated_alarm_stays_cleared_when_a_crashed_broker_replays_it(site: Site) -> Verdict:
+    return replayed_alarm_story(site, is_timed=False)
+
+
 # Payloads
 
 FIELDS = "scada/wtg/=p001/;field=/gas;field=/kw"
@@ -276,6 +310,26 @@ def sparkplug_backlog_behind_a_birth_is_not_good(site: Site) -> Verdict:
     send_metrics(site, "NDATA", 1, metric(b"Gas", value=2, at=now_ms() - 300_000))
     await_value(site, key, 2)
     return not passes_for_good(it := shown(site, key)), f"the latest reading is 90, and the node shows {it}"
+
+
+@case
+def sparkplug_data_behind_a_lost_birth_that_follows_a_confirmed_one_is_not_good(site: Site) -> Verdict:
+    """A second birth gives the alias 1 to Gas, and is lost."""
+    follow_wind(site)
+    key = "p001/wind/gw/RotSpd"
+
+    def is_confirmed() -> bool:
+        ask_for_a_birth(site)
+        send_metrics(site, "NBIRTH", 0, metric(b"RotSpd", 1, 14))
+        send_metrics(site, "NDATA", 1, metric(alias=1, value=15))
+        return within(2, lambda: (it := shown(site, key)).get("value") == 15 and passes_for_good(it))
+
+    until("the aliases to be confirmed", is_confirmed)
+    send_metrics(site, "NBIRTH", 0, metric(b"RotSpd", 1, 14))
+    await_value(site, key, 14)
+    send_metrics(site, "NDATA", 1, metric(alias=1, value=0))
+    is_wrong = within(20, lambda: (it := shown(site, key))["value"] == 0 and passes_for_good(it))
+    return not is_wrong, f"the rotor turns, and the node shows {shown(site, key)}"
 
 
 # What readers are told
