@@ -7,6 +7,7 @@ import signal
 import sys
 import time
 
+import connectors_cases
 import edges
 from edges import start_opcua, until, within
 from field_gateways import prove_dead, retractions
@@ -223,17 +224,17 @@ def name_that_is_empty_for_a_moment_bars_no_neighbour(site):
     return within(30, lambda: is_safe(site)) and retracted(site) == ["T042"], seen(site)
 
 
-def word_by_hand_counts_beside_a_bad_value_until_the_server_dies(site):
+def only_a_proving_counts_beside_a_bad_value(site):
     """The controller is switched off behind its server, which would still notify a false."""
     safe_by_its_server(site)
     have(site, "put('Isolated', None, 'Null', 'BadNoCommunication')")
     until("unknown", lambda: not is_safe(site))
     time.sleep(3)
     site.must("isolated", "T042", node="p001")
-    if not within(20, lambda: is_safe(site)) or within(40, lambda: not is_safe(site)):
+    if within(20, lambda: is_safe(site)):
         return False, f"after a word by hand, {seen(site)}"
-    site.end("turbine")
-    return within(30, lambda: not is_safe(site)), f"after the server's death, {seen(site)}"
+    connectors_cases.prove_dead(site)
+    return within(20, lambda: is_safe(site)), f"after a proving, {seen(site)}"
 
 
 def brief_false_story(site, seconds=0, **server):
@@ -387,7 +388,7 @@ CASES |= {
         log_names_a_missing_turbine_setting_though_the_server_is_down,
         false_for_all_outlasts_its_bridge_while_the_node_is_down,
         name_that_is_empty_for_a_moment_bars_no_neighbour,
-        word_by_hand_counts_beside_a_bad_value_until_the_server_dies,
+        only_a_proving_counts_beside_a_bad_value,
         true_counts_only_once_the_server_takes_a_subscription,
         true_of_a_server_that_is_first_met_in_maintenance_does_not_count,
         true_of_a_server_that_is_declared_to_have_no_service_level_counts,

@@ -113,7 +113,7 @@ def new_row_story(site):
     word_by_hand(site)
     is_retracted = within(20, lambda: retractions(site) != before)
     if not is_retracted:
-        await_safe(site, "T042")
+        await_a_proving(site, "T042")
     return not is_retracted, f"T042's retractions were {before} before its word, and are {retractions(site)}"
 
 
@@ -225,7 +225,8 @@ def last_false_story(site, is_killed):
     before = retractions(site)
     word_by_hand(site)
     if is_killed:
-        await_safe(site, "T042")
+        if not (verdict := never_safe(site, "T042", "its plant last said NOT isolated, and its bridge is dead"))[0]:
+            return verdict
         site.start_bridge(*WORDS)
     until("one more retraction", lambda: retractions(site) != before)
     site.will("isolated/T042")

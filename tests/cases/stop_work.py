@@ -144,7 +144,7 @@ def stop_of_a_group_leaves_other_turbines_safe_and_each_stop_needs_its_own_resum
     kinds = [it["kind"] for it in site.get("/v1/order?group=north")["entries"]]
     return expect(
         *checks,
-        says(site, "stop-work --all @sam --idempotency-key gale", FAILED, "it stops NOTHING now"),
+        says(site, "stop-work --all @sam --idempotency-key gale", REFUSED, "it protects NOBODY now"),
         ("the group's record", kinds, ["stop_work", "resume"]),
         says(site, "log --group nort", FAILED, "unknown_group"),
     )

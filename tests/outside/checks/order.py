@@ -136,6 +136,10 @@ def without_unsaved(history, calls, ordered):
     return [one for one in ordered if one not in unsaved]
 
 
+def is_ended(call):
+    return call.answer.get("code") == "ended"
+
+
 def wrong_repeats(history, across_disks):
     """Requests that were ordered twice, or whose repeat got another answer: across a lost disk, or with none."""
     requests, entries = defaultdict(list), defaultdict(list)
@@ -157,7 +161,9 @@ def wrong_repeats(history, across_disks):
                 is_owed = not across_disks or outlasts_its_disk(history, saved)
                 if is_owed and across_disks and is_refused_like_its_first(history, saved, call):
                     is_owed = False
-                ids = {call.answer.get("id"), saved.answer["id"]}
+                # A repeat of a protection that has ended is refused, and names the first decision.
+                named = call.answer.get("conflicts_with" if call.status == 409 and is_ended(call) else "id")
+                ids = {named, saved.answer["id"]}
                 if is_owed and len(ids) > 1 and not is_twin(history, saved, call, repeated, ordered):
                     yield f"{where(call)} answers a repeat of '{key}' ({saved.at:.1f} s) with {call.answer}"
             saved = call if call.status == 202 else saved

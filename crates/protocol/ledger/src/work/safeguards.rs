@@ -70,9 +70,13 @@ impl Work {
             safeguards.unfinished_groups.extend((!is_whole).then(|| group.clone()));
         }
         let is_at_a_vessel = case.roster.get(case.author).is_some_and(|it| it.address.is_none());
-        if is_at_a_vessel
-            && (decision.crew().is_some() || matches!(decision, Decision::LockOn { .. }))
-        {
+        let shows_who_is_aboard = match decision {
+            // The crew that leaves may sign it, on its own vessel.
+            Decision::Relieve { .. } => false,
+            Decision::LockOn { .. } => true,
+            _ => decision.crew().is_some(),
+        };
+        if is_at_a_vessel && shows_who_is_aboard {
             let with_lockout = case.request.with_lockout(case.edition);
             let grant = with_lockout.map_or(case.id, |_| dispatch_made_with(case.id));
             safeguards.signed_aboard.insert(grant, case.author);
