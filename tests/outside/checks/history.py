@@ -39,7 +39,7 @@ def decided_in(call):
     is_record = call.path.startswith("/v1/decisions") and not call.path.endswith("/proof")
     if not is_record or call.answer["status"] == "pending":
         return []
-    return [{field: value for field, value in call.answer.items() if field != "renewal"}]
+    return [{field: value for field, value in call.answer.items() if field not in ("renewal", "ended")}]
 
 
 def unrepeated(pairs):
