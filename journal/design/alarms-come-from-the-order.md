@@ -46,6 +46,7 @@ It works out who was exposed from the verdicts alone. All of these figures are s
 | This design, under rules 8, but for what a lost disk had ended | 20,000 | 0 | 0 |
 
 The oracle found two faults in the first version, both needless pages. A restart that took the ledger back by one head showed people for whom someone had already signed. A restart that took it back across a setting of the time gave the incident an older mark. Such states are now passed over.
+That cure went too far, which fresh seeds showed: it also passed over people whom a pending report concerned. The 20,000 stories above, of seeds 400,000 to 419,999, were played after that was mended.
 
 It also showed a case that we left. If an incident is closed in a refounded fleet before a survivor has once looked at the new ledger, that survivor can't tell a `close` from a decision that was left out. It pages until someone signs there.
 A real node looks as it starts, before it has a link, and the stories now do so too.
@@ -56,10 +57,12 @@ A real node looks as it starts, before it has a link, and the stories now do so 
 All 40 pages came. The latest came 0.9 s after its node had the report's position.
 
 With 600 crews out, a node used 0.4 s of processor in 20 s under one stop of their group, and 0.5 s under 200 stops.
+In the finder's story, with 1,500 crews and 200 stops, two reports were final in 1.0 and 0.8 s on a busy machine. The first had taken 20 s.
 
 ## What it does not do
 
 - Under rules 8 a mark is worked out from the lockout, so a captured node could have someone sign for the next lock of a person whom it guesses. Rules 9 close that.
 - Under rules 8, a node that is killed within a second of replaying an incident that has ended can lose that incident.
 - The ledger's list of refusals still lapses after twelve hours, since rules 8 hash it. Only the page outlasts that.
+- `not_isolated_in_a_cut_pages_at_its_node_and_can_be_acknowledged_there` failed once, on an early build and a machine at five times its cores. We did not find why, and it held in every one of 20 later runs. Its message now tells the events in the cut from the later ones.
 - `alarms.json` stays. It keeps `raised_at` steady across restarts, and has what only this node knows.
