@@ -50,7 +50,7 @@ Idle authors are the worst case, since a member that writes proves itself. A thi
 ## The oracle
 
 `every_read_during_drawn_faults_has_each_saved_update_or_names_its_author` draws cuts that leave the routes in place, pauses, slow disks, restarts, thin links and interests, and reads during them.
-It calls the new function, so it can't be run on release 0.4.0. With that release's rule put back, that reach is proof, it fails 24 stories of 30.
+It calls the new function, so it can't be run on release 0.4.0. With that release's rule put back, that reach is proof, it fails 24 stories of 30. On the last code it held on 2,350 fresh stories.
 
 - It found that a node which was paused before it had caught up asked for no proof afterwards. Fresh stories then showed that a node which has just started can catch up without hearing a thin author, and show a value 30 s old. So every contact now needs a proof, the first too.
 - Its first form demanded that a node which has started name an author that went dark just then. Pages don't name dark authors after a start, so the oracle now leaves that case out.
