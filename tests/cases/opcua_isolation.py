@@ -137,7 +137,7 @@ def word_by_hand_counts_beside_a_neighbours_unreached_source(site):
     site.found(4, register=True)
     start_server(site, name="T043")
     follow(site, source(site, name="T043"))
-    until("its subscription", lambda: "its changes are notified" in site.log("opcua"))
+    until("the server to name its turbine", (site.dir / "pki/named.json").exists)
     site.end("opcua", signal.SIGTERM)
     site.end("turbine")
     start_opcua(site, source(site, name="T043"))
