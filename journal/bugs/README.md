@@ -15,6 +15,7 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [A node that had once jumped to a checkpoint refused the next jump for 60 rounds](in-0.4.0/a-node-that-had-jumped-would-not-jump-again.md)
 - [A platform that was taken back from a forger was distrusted under its new key](in-0.4.0/a-forgers-successor-was-distrusted.md)
 - [The lab could not tell a node that ended behind from a second order](in-0.4.0/the-lab-took-behind-for-two-orders.md)
+- [A follower can wait over a minute for its verdict while a backlog is ordered](in-0.4.0/a-follower-waits-over-a-minute-for-its-verdict.md). *Open.*
 - [connectors-1, record-5, console-control-1: a NOT isolated that began and ended while a node was away never paged there](in-0.4.0/connectors-1-a-not-isolated-that-a-node-missed.md)
 - [connectors-2, operator-2: with a fast clock or a setting of the time, an old acknowledgement silenced the next NOT isolated](in-0.4.0/connectors-2-an-old-acknowledgement-and-a-wrong-clock.md)
 - [connectors-3, record-6: an acknowledgement covered a person or a report that its signer never saw](in-0.4.0/connectors-3-an-acknowledgement-covered-the-unseen.md)
