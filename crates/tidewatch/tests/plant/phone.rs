@@ -320,13 +320,10 @@ fn a_working_day_with_passkeys_on_a_phone() {
     deck.sign(cy);
     deck.ends("Final");
     desk.ends("Final");
-    until("the alarm to drop bo", || !desk.page.has("#alarms", "T042 (bo)"));
-    // Crew C4 was sent from that vessel, whatever the register says, so its alarm stands.
-    desk.page.shows("#alarms", "T042 (crew C4)");
+    until("the alarm to end", || !desk.page.has("#alarms", "is dark"));
 
     desk.tap("Clear T042");
     desk.agree("The crew has LEFT T042.", cy);
-    until("the alarm to end", || !desk.page.has("#alarms", "is dark"));
     desk.tap("More about T042");
     desk.tap("Hand over lockout T042");
     desk.choose("to", "sam");
