@@ -4,6 +4,7 @@ unshare -nm sh -c 'ip link set lo up; python3 plant_evidence.py BIN_DIR [CASE...
 """
 
 import json
+import re
 import signal
 import socket
 import subprocess
@@ -16,6 +17,7 @@ from connectors_cases import lines, prove_dead, retractions, true_for
 from edges import WORDS, Unplayable, until, within
 from first_week import sheets
 from names_in_a_cut import cut_off_the_vessel
+from people import expect
 from stop_work import HEADER, attempt, do, found
 from suspected_losses import never_safe
 
@@ -268,7 +270,8 @@ def not_isolated_by_an_id_that_its_node_has_missed_bars_the_turbine_after_the_cu
     given = lockout(site)["id"] if trigger else "T042"
     code, _ = attempt(site, f"isolated {given} --no-longer @ada --wait 1", "v001")
     heal()
-    is_barred = within(90, lambda: lockout(site)["reported_by"])
+    site.await_live("v001")
+    is_barred = within(15 if trigger else 90, lambda: lockout(site)["reported_by"])
     return bool(is_barred) and code != 0, f"the command gave {code}, and T042 is {site.isolation('T042')}"
 
 
@@ -309,6 +312,88 @@ def signed_not_isolated_bars_a_thousand_turbines(site, trigger):
     barred = lambda: len(site.get("/v1/lockouts?stale=true").get("barred", []))
     until("every verdict", lambda: not site.get("/v1/pending?stale=true")["pending"], 300)
     return barred() == 1000, f"the command gave {code}, and {barred()} of 1,000 turbines are barred"
+
+
+def permit(site, turbine, seconds=60, node="p003"):
+    def ask():
+        status, body = site.call("GET", f"/v1/lockouts/{turbine}/permit", node=node)
+        return status == 200 and json.loads(body)
+
+    return within(seconds, ask)
+
+
+@pair
+def manual_report_gives_no_permit_once_the_bridge_that_heard_a_bad_false_has_died(site, trigger):
+    """The gateway goes on repeating. In the control its `false` is of good quality."""
+    with_a_bridge(site, "--turbine", "T042")
+    site.repeat("isolated/T042", '{"isolated":false,"quality":"bad"}' if trigger else FALSE)
+    do(site, "lockout T042 --crew C3 @sam")
+    time.sleep(10)
+    site.end("bridge")
+    time.sleep(12)
+    after = site.get("/v1/lockouts/T042")["lockout"]["retraction"]
+    do(site, "isolated T042" + f" --after {after}" * bool(after))
+    return expect(("a permit beside a plant that says false", bool(permit(site, "T042", 10)), False))
+
+
+def broker_loses_a_false(site):
+    site.end("bridge", signal.SIGTERM)
+    lines(site, "isolated/T042", [FALSE] * 3)
+    site.end("broker")
+    site.start_broker()
+    site.start_bridge(*WORDS, "--turbine", "T042")
+
+
+@pair
+def false_that_is_lost_while_a_proving_waits_for_its_controller_gives_a_warning(site, trigger):
+    """Sam proves T042 dead, and then it runs for a moment. In the control Cat has countersigned by then."""
+    with_a_bridge(site, "--turbine", "T042")
+    do(site, "lockout T042 --crew C3 @sam")
+    draft = re.search(r"tidewatch sign (\w+)", attempt(site, "prove-dead T042 --for 60 @sam --wait 0", "v001")[1])[1]
+    until("the draft ashore", lambda: site.get("/v1/drafts", "p003")["drafts"])
+    countersign = lambda: do(site, f"sign {draft} @cat --yes", node="p003")
+    if not trigger:
+        countersign()
+    broker_loses_a_false(site)
+    if trigger:
+        time.sleep(30)
+        countersign()
+    do(site, "board T042 @ada")
+    return expect(("a warning on the permit", bool(within(60, lambda: "warning" in permit(site, "T042"))), True))
+
+
+@pair
+def alarm_of_a_false_that_may_be_lost_outlasts_its_bridge(site, trigger):
+    """T042 runs for a moment during Ada's proving, and the broker loses that. In the control the bridge lives on."""
+    with_a_bridge(site, "--turbine", "T042")
+    do(site, "lockout T042 --crew C3 @sam")
+    prove_dead(site)
+    do(site, "board T042 @ada")
+    broker_loses_a_false(site)
+    until("the alarm", lambda: "isolation_unknown" in site.isolation("T042", "p003")[3])
+    if trigger:
+        site.end("bridge")
+    has_ended = within(75, lambda: "warning" not in (permit(site, "T042") or {"warning"}))
+    return not has_ended, f"the permit's warning {'has gone' if has_ended else 'stands'}"
+
+
+@pair
+def manual_report_just_after_a_plants_true_does_not_bar_the_turbine(site, trigger):
+    """The plant turns from `false` to `true`, and the operator agrees after 7 s, or after 25 s in the control."""
+    with_a_bridge(site)
+    site.repeat("isolated/T042", FALSE)
+    until("the plant's NOT isolated", lambda: retractions(site))
+    do(site, "lockout T042 --crew C3 @sam", "lock-on T042 @ada")
+    live, before = site.get("/v1/lockouts/T042")["lockout"], retractions(site)
+    word = true_for(live["id"], live["retraction"])
+    site.publish("isolated/T042", word.encode(), "-q", "1")
+    site.repeat("isolated/T042", word)
+    time.sleep(7 if trigger else 25)
+    attempt(site, "isolated T042" + f" --after {live['retraction']}" * bool(live["retraction"]))
+    return expect(
+        ("a permit", bool(permit(site, "T042", 40)), True),
+        ("NOT isolated reports since the plant's true", retractions(site)[len(before) :], []),
+    )
 
 
 if __name__ == "__main__":

@@ -4,8 +4,7 @@
 
 **Cause.** A retraction must name a turbine, and the node could not look the id up.
 
-**Fix.** A node that is not live keeps the report with the others that it can't yet judge, and proposes it again once it is live. It still refuses, and asks for the turbine's name.
+**A fix that was undone.** A node that was not live kept the report, and proposed it once it was live. The tester's case held. But the node still answered 409, which promises that a request never enters the order, and two cases of the check from outside caught that.
+A sound fix must answer 503 `sent_unsaved`. That changes a documented answer, the command's handling of ids, and four tests, and it has not been built.
 
-**Tests.** `not_isolated_by_an_id_that_its_node_has_missed_bars_the_turbine_after_the_cut`.
-
-**Cost.** The report is kept in memory only, and under its token's name. Its speaker has been told that nothing was barred.
+**It is open.** `not_isolated_by_an_id_that_its_node_has_missed_bars_the_turbine_after_the_cut` is expected to fail. The refusal is plain, and asks for the turbine's name.

@@ -38,6 +38,8 @@ pub enum Heard {
     },
     /// A `true` from the broker's queue, where a `false` may be behind it.
     QueuedTrue,
+    /// A `true` that will count unless a `false` soon follows. The last `false` stands meanwhile, and bars nothing anew.
+    HeldTrue,
     /// Nothing that counts is said, and nothing was missed until then.
     Nothing {
         until: Duration,
@@ -181,6 +183,7 @@ pub struct Speaker {
     proving: Turn,
     is_hurried: bool,
     has_sought_mark: bool,
+    is_true_held: bool,
 }
 
 /// When a request of one kind may next be made. One that is under way puts that off.
@@ -243,7 +246,9 @@ impl Speaker {
 
     /// Says whether the plant's isolation report has changed.
     pub fn hear(&mut self, now: Duration, heard: Heard) -> bool {
+        self.is_true_held = heard == Heard::HeldTrue;
         match heard {
+            Heard::HeldTrue => {}
             Heard::False => return self.hear_false(now),
             Heard::True { lockout, after, said_after } => {
                 return self.hear_true(lockout, Some(after), said_after);
@@ -396,7 +401,7 @@ impl Speaker {
         let level = sight.filter(|_| self.awaited.is_empty() && !self.isolating.is_taken());
         let level = level.filter(|_| !self.is_retracting());
         self.debt.weigh_repeats(now, level);
-        if level.is_some_and(|it| self.is_contradicted(now, it.bar)) {
+        if !self.is_true_held && level.is_some_and(|it| self.is_contradicted(now, it.bar)) {
             self.debt.owe(now);
         }
         // Its bar is from before the ledger kept marks.
@@ -416,7 +421,10 @@ impl Speaker {
         }
 
         let mut asks = Vec::from_iter(self.debt.ask(now).then_some(Ask::Retract));
-        let is_waited_for = is_hurried || self.confirms().is_some() || self.debt.lacks_proof(now);
+        let is_waited_for = is_hurried
+            || self.is_true_held
+            || self.confirms().is_some()
+            || self.debt.lacks_proof(now);
         if may_be_proved && is_waited_for && self.debt.has_repeats() && self.proving.take(now) {
             asks.push(Ask::Prove);
         }

@@ -179,7 +179,7 @@ impl Topic {
             Said::False => (self.is_isolated, self.held_until) = (false, now.uptime + REPEAT_WAIT),
             Said::True { .. } if probed.is_some_and(|it| it < self.held_until) => {
                 self.held = Some((now, message));
-                return None;
+                return self.false_elsewhere.is_empty().then_some(Heard::HeldTrue);
             }
             _ => {}
         }

@@ -612,3 +612,14 @@ fn a_true_that_names_no_retraction_answers_a_bar_that_its_lockout_inherited() {
     (rig.live.retraction, rig.live.inherits_bar) = (Some(1), true);
     assert_eq!(rig.repeat(TRUE, 2).asked, [true]);
 }
+
+#[test]
+fn a_manual_report_beside_a_held_true_is_retracted_only_if_a_false_follows() {
+    for (next, asked) in [(TRUE, 1), (FALSE, 2)] {
+        let mut rig = Rig::new();
+        let answer = rig.repeat(FALSE, 2).say(FALSE).answer_the_retraction();
+        rig.say(answer).wait(3).live.report = Some(true);
+        assert!(rig.wait(7).speaker.hearing().false_at.is_some());
+        assert_eq!(rig.say(next).wait(15).asked.len(), asked);
+    }
+}

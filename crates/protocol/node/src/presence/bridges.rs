@@ -87,6 +87,8 @@ pub(super) struct Hearing {
     pub quiet: Duration,
     /// Its plant's last report is "not isolated".
     pub objects: bool,
+    /// Only a turbine with a plant has one.
+    pub has_warning: bool,
 }
 
 #[derive(Default)]
@@ -200,9 +202,15 @@ impl Bridges {
     /// None if that listener is silent.
     pub fn hearing(&self, now: Duration, listener: &Listener) -> Option<Hearing> {
         let report = self.reports.get(&listener.bridge).filter(|report| report.counts(now))?;
-        let &Listened { connection, isolated, quiet, not_isolated, .. } =
+        let &Listened { connection, isolated, quiet, not_isolated, warning, .. } =
             report.of(&listener.turbine)?;
         let quiet = quiet.saturating_add(now.saturating_sub(report.made_after));
-        Some(Hearing { connection, isolated, quiet, objects: not_isolated.is_some() })
+        Some(Hearing {
+            connection,
+            isolated,
+            quiet,
+            objects: not_isolated.is_some(),
+            has_warning: warning.is_some(),
+        })
     }
 }

@@ -158,7 +158,8 @@ impl Coverage {
             }
             self.add(now, listener, reports);
         }
-        if reports(listener).is_some_and(|it| it.objects || it.isolated.is_some()) {
+        if reports(listener).is_some_and(|it| it.objects || it.has_warning || it.isolated.is_some())
+        {
             self.listeners.entry(listener.clone()).and_modify(|it| *it = Link::HasHeardItsPlant);
         }
         let link = self.isolation_report.as_mut().and_then(|it| it.links.get_mut(listener));

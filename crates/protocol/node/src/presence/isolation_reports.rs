@@ -80,14 +80,18 @@ impl Presence {
                 isolation_reports.insert(Tag::of_plant(lockout), Ok(0));
             }
         }
+        let warnings = std::mem::take(&mut self.warnings);
         for (lockout, Duty { turbine, .. }) in self.duties.of(world.me).take(most) {
-            let is_proved =
-                || world.ledger.lockout_on(turbine).is_some_and(|it| it.proved_dead.is_some());
+            let proving = world.ledger.lockout_on(turbine).and_then(|it| it.proved_dead.as_ref());
+            let Some(proving) = proving.map(|it| (lockout, it.since)) else { continue };
+            // A bridge that dies takes back no warning.
+            let kept =
+                warnings.get(&proving).filter(|_| !coverages.is_named_by_a_bridge(now, turbine));
             // A lockout has room for two lines, and a plant that is heard needs no warning.
-            if let Some(warning) = coverages.warning(now, turbine)
-                && is_proved()
+            if let Some(warning) = coverages.warning(now, turbine).or(kept.copied())
                 && !isolation_reports.contains_key(&Tag::of_plant(lockout))
             {
+                self.warnings.insert(proving, warning);
                 isolation_reports.insert(Tag::of_warning(lockout, warning), Ok(0));
             }
         }

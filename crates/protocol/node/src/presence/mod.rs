@@ -130,6 +130,8 @@ pub(crate) struct Presence {
     /// Whose heartbeats neighbours have asked for since the last look.
     asked_for: MemberSet,
     isolation_reports: Vec<ListedReport>,
+    /// Those that it lists, by the lockout and the date of its proving.
+    warnings: BTreeMap<(Hash, Timestamp), Warning>,
     seed: [u8; 32],
     allowances: BTreeMap<Spending, Allowance>,
 }

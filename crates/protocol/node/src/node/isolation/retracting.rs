@@ -6,8 +6,7 @@
 //! isolation report, and no later start can sign another proposal under its origin, since each
 //! draws its own.
 //!
-//! **It names a turbine.** The node turns an id into a name, or refuses with nothing signed. A node that
-//! is not live may have missed that lockout, so it also keeps the report, and looks again once it is live.
+//! **It names a turbine.** The node turns an id into a name, or refuses with nothing signed.
 //!
 //! The order grants any member's, so a node does not sign a plant's for another platform's turbine,
 //! unless a bridge reports that very turbine: on a broker that platforms share, it would bar its
@@ -62,11 +61,7 @@ impl Node {
         idempotency: Option<Idempotency>,
         out: &mut Vec<Effect>,
     ) -> Result<Hash, ProposeError> {
-        let objection = self.screen_retraction(now, &request).inspect_err(|error| {
-            if *error == ProposeError::UnknownId && self.state(now) != State::Live {
-                self.keep_unknown_id(&request);
-            }
-        })?;
+        let objection = self.screen_retraction(now, &request)?;
         if objection == Some(Refusal::NotPlatform) && self.keep_stranger(&request) {
             return Err(ProposeError::SentUnsaved(Refusal::NotPlatform));
         }
@@ -119,16 +114,6 @@ impl Node {
             kept.push(request.clone());
         }
         !request.is_by_a_person() && is_kept(kept)
-    }
-
-    /// Its signature names no turbine, so it is kept as its token's report.
-    fn keep_unknown_id(&mut self, request: &Request) {
-        let unsigned = Request { consent: None, ..request.clone() };
-        let unsigned = if request.is_by_a_person() { unsigned.by_hand() } else { unsigned };
-        let kept = &mut self.proposals.strangers;
-        if !kept.contains(&unsigned) && kept.len() < STRANGERS_MAX {
-            kept.push(unsigned);
-        }
     }
 
     /// Once the node is live, it signs those whose turbines are its own after all, and refuses the rest.
