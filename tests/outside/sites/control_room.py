@@ -53,6 +53,10 @@ def alarm(trial):
         call = giver.propose(kind="isolation", isolated=isolated, turbine=turbine, signed=True, **more)
         probe("paged", f"a word of {isolated}", verdict(giver, call), "final")
 
+    def acknowledge(node):
+        signed = sign(node, f"/v1/alarms/{raised(node)['id']}/acknowledgement", SUPERVISORS[0])
+        probe("paged", f"an acknowledgement at {node.name}", send(node, signed), 200)
+
     say(False)
     expect("after NOT isolated", ended=False, pages=True)
     # A signature for a report that is still pending at its node covers that report only until it is ordered.
@@ -79,6 +83,19 @@ def alarm(trial):
         spoil(trial, bare, lose)
     trial.recover()
     expect("after a second NOT isolated and a copy of the first acknowledgement", ended=False, pages=True)
+
+    acknowledge(here)
+    expect("once the second is acknowledged", ended=False, pages=False)
+    with alone(trial, [dark]):
+        third = dark.propose(kind="isolation", isolated=False, turbine=turbine, signed=True)
+        expect("after a NOT isolated in a cut", [dark], ended=False, pages=True)
+        acknowledge(dark)
+        expect("once the pending report is acknowledged", [dark], ended=False, pages=False)
+    trial.recover()
+    probe("paged", "the report from the cut", verdict(dark, third), "final")
+    expect("once the report that was acknowledged while pending is final", ended=False, pages=True)
+    acknowledge(dark)
+    expect("once the final report is acknowledged", ended=False, pages=False)
 
 
 def roll_call(trial):

@@ -2,7 +2,7 @@
 //!
 //! **An incident is covered by a receipt with its very digest,** which takes in its mark, its pending reports and
 //! everyone whom nobody has signed for. A `Close` in the order covers it too, unless this node knows of more than
-//! the ledger's incident has.
+//! the ledger's incident has. So does a receipt that has pending reports besides: its signer was shown more.
 //!
 //! **A sampled alarm is covered by a receipt with its facts.** A silence, an overdue crew or a stray lock can end and
 //! come back with the same facts. So its receipt must also name a head since which this node has seen it stand.
@@ -88,6 +88,10 @@ pub(crate) struct Moment<'a> {
 
 fn few_or_none<S: Serializer>(facts: &BTreeSet<Mark>, to: S) -> Result<S::Ok, S::Error> {
     to.collect_seq(facts.iter().filter(|_| facts.len() <= FACTS_SAVED_MAX))
+}
+
+fn digest_of(mark: Option<(u64, Mark)>, pending: &BTreeSet<Mark>, names: &Names) -> Mark {
+    Mark::of(&(mark, pending, &names.people, &names.crews))
 }
 
 pub(crate) fn is_a_silence(kind: AlarmKind) -> bool {
@@ -202,7 +206,7 @@ impl Occurrence {
                 unkept.crews.retain(|it| !kept.names.crews.contains(it));
                 names.add(&kept.names);
             }
-            let digest = Mark::of(&(mark, &course.pending, &names.people, &names.crews));
+            let digest = digest_of(mark, &course.pending, &names);
             self.show(names);
             self.known = Known {
                 digests: vec![digest],
@@ -331,7 +335,10 @@ impl Occurrence {
             id: self.shown.id.clone(),
             raised_at: self.shown.raised_at.into(),
             digest: self.state().0,
-            head: self.watch.head,
+            head: match self.known.mark {
+                None => self.watch.head,
+                mark => digest_of(mark, &BTreeSet::new(), &self.names()),
+            },
             mark: self.known.era.and(self.known.mark).map(|it| it.1),
         }
     }
@@ -356,7 +363,9 @@ impl Occurrence {
         let can_return = is_sampled
             && (can_return_unseen(kind)
                 || matches!(kind, AlarmKind::Overdue | AlarmKind::StrayLock));
-        has_all && is_this_one
+        let has_more = !is_sampled && receipt.head == self.state().0;
+        has_more
+            || has_all && is_this_one
             || (has_all || has_all_by_its_head) && (!can_return || is_since(self.watch.since))
     }
 

@@ -17,6 +17,9 @@ pub(crate) struct Receipt {
     /// Of the reports, people and crews that were shown.
     pub digest: Mark,
     /// The last head that the signer's node had decided when it saw the alarm stand. Nobody can name it sooner.
+    ///
+    /// An incident that is in the order needs no head, and has here its digest without the pending reports. A crash
+    /// can make a final report pending again at the signer's node alone.
     pub head: Mark,
     /// The incident's, if the ledger keeps one.
     pub mark: Option<Mark>,

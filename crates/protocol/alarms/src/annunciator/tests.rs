@@ -199,9 +199,11 @@ fn an_acknowledgement_covers_no_later_occurrence() {
 }
 
 #[test]
-fn an_acknowledgement_that_names_a_head_which_this_node_never_decided_covers_no_silence() {
-    let signature = watching(990, 1000, standing(AlarmKind::VesselDark)).signature();
-    assert!(watching(100, 200, standing(AlarmKind::VesselDark)).pages_despite(&signature));
+fn an_acknowledgement_that_names_a_head_which_this_node_never_decided_covers_nothing_to_come() {
+    for kind in [AlarmKind::VesselDark, AlarmKind::Overdue, AlarmKind::StrayLock] {
+        let signature = watching(990, 1000, standing(kind)).signature();
+        assert!(watching(100, 200, standing(kind)).pages_despite(&signature), "{kind:?}");
+    }
 }
 
 #[test]
@@ -278,6 +280,34 @@ fn a_further_not_isolated_pages_afresh_but_one_that_becomes_final_does_not() {
     let signature = rig.signature();
     assert_eq!(rig.watches(104..106, Some(barred(course(9)))).alarm().raised_at, time(104).into());
     assert!(rig.pages_despite(&signature));
+}
+
+#[test]
+fn a_not_isolated_that_was_acknowledged_while_pending_pages_once_more_when_it_is_final() {
+    let pending = barred(Course { pending: [Mark(1)].into(), ..Course::default() });
+    let mut rig = watching(100, 102, pending.clone());
+    let signature = rig.signature();
+    assert!(!rig.signs().watches(102..104, Some(pending)).alarm().needs_acknowledgement);
+    assert!(rig.watches(104..106, Some(barred(course(7)))).pages_despite(&signature));
+    assert_eq!(rig.alarm().raised_at, time(104).into());
+    assert!(!rig.signs().watches(106..200, Some(barred(course(7)))).alarm().needs_acknowledgement);
+}
+
+#[test]
+fn an_acknowledgement_counts_elsewhere_though_a_crash_has_made_its_final_report_pending_again() {
+    let pending = |mark| barred(Course { pending: [Mark(mark)].into(), ..Course::default() });
+    let mut signer = watching(100, 102, barred(course(7))).restarted();
+    let signature = signer.look((104, 0), Sight::CutOff, Some(pending(1))).signature();
+    assert!(!watching(100, 110, barred(course(7))).pages_despite(&signature));
+
+    let more_people = Standing {
+        evidence: Evidence::Incident(course(7)),
+        ..with_people(AlarmKind::NotIsolated, &["ada", "bo", "dag"])
+    };
+    let another_report = barred(Course { pending: [Mark(2)].into(), ..course(7) });
+    for unseen in [more_people, another_report, barred(course(9))] {
+        assert!(watching(100, 110, unseen.clone()).pages_despite(&signature), "{unseen:?}");
+    }
 }
 
 #[test]
