@@ -253,6 +253,7 @@ The sections below list every entry by subject. A *superseded* entry is about a 
 - [The promises of 0.3.0](design/the-promises-of-0.3.0.md)
 - [The promises of 0.4.0](design/the-promises-of-0.4.0.md)
 - [The promises of 0.4.0, checked again](design/the-promises-of-0.4.0-again.md)
+- [A second reading of the tests that 0.5.0 changed](design/changed-tests-of-0.5.0.md)
 - [Which limits are limits](design/which-limits-are-limits.md)
 
 ## Measuring

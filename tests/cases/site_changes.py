@@ -423,6 +423,12 @@ def former_platforms_running_bridge_lets_go_of_a_turbine_whose_plant_has_left(si
         restart_bridge(site)
     send_crew(site, "T042")
     time.sleep(35)
+    before = connectors_cases.retractions(site)
+    after = situation(site, "T042", "p002")["lockout"]["retraction"]
+    site.must("isolated", "T042", *(["--after", after] if after else []), node="p002")
+    time.sleep(10)
+    if (now := connectors_cases.retractions(site)) != before:
+        return False, f"the former bridge retracted a manual report: the retractions were {before}, and are {now}"
     connectors_cases.prove_dead(site)
     time.sleep(10)
     it = seen(site, "T042")

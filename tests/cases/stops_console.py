@@ -113,8 +113,8 @@ def group_is_locked_out_by_passkey_and_its_rows_say_which_part_is_awaited(site):
     phone.fill("#turbine", "")
 
     phone.says("#lockouts li:first-child", "T1 S1", never="Release")
-    code, printed = site.command("release T1 @cat")
-    phone.check(f"expected a refusal ({printed})", lambda: code != 0 and "T1" in site.locked(), limit=1)
+    refusal = site.post("drafts", {"kind": "release", "lockout": site.locked()["T1"]["id"]})
+    phone.check(f"expected part_in_use ({refusal})", lambda: refusal.get("code") == "part_in_use", limit=1)
     phone.press("More about T1")
     phone.says("#people", "Lock on T2")
     phone.press("Override T1")

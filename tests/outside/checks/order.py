@@ -16,6 +16,8 @@ DERIVED_FIELDS = {
     "relieve": ("turbine",),
     "lock_off": ("turbine", "crew", "person"),
 }
+# The field in which each kind names what it ends.
+ENDS = {"release": "lockout", "clear": "dispatch", "relieve": "dispatch", "lock_off": "lock", "resume": "stop"}
 # A node may show what it has heard a second before it has flushed it.
 FLUSHES_WITHIN_S = 2
 SHORT_ID_DIGITS = 12
@@ -140,6 +142,21 @@ def is_ended(call):
     return call.answer.get("code") == "ended"
 
 
+def is_ended_later(history, first):
+    """Whether a later entry has ended that decision, or has overridden its turbine."""
+
+    def ends_it(one):
+        if one["kind"] == "override":
+            return one["turbine"] in (first.get("turbine"), *first.get("turbines", []))
+        if first["kind"] == "lockout_group":
+            return one["kind"] == "release" and one["turbine"] in first["turbines"]
+        grant = first["dispatch"] if first["kind"] == "lockout_and_dispatch" else first["id"]
+        return one["kind"] in ENDS and one[ENDS[one["kind"]]] == grant
+
+    later = (one for position, one in history.order.items() if position > first["position"])
+    return any(one["status"] == "final" and ends_it(one) for one in later)
+
+
 def wrong_repeats(history, across_disks):
     """Requests that were ordered twice, or whose repeat got another answer: across a lost disk, or with none."""
     requests, entries = defaultdict(list), defaultdict(list)
@@ -171,11 +188,15 @@ def wrong_repeats(history, across_disks):
 
 @check("D5 D7")
 def once(history):
-    """No id is ordered twice, and a repeat gives the same decision."""
+    """No id is ordered twice, and a repeat gives the same decision, or is rightly told that it has ended."""
     places = {}
     for position, entry in history.order.items():
         if places.setdefault(entry["id"], position) != position:
             yield f"{entry['id']} is at both {places[entry['id']]} and {position}"
+    for call in (call for call in history.proposals if call.status == 409 and is_ended(call)):
+        position = places.get(call.answer["conflicts_with"])
+        if not position or not is_ended_later(history, history.order[position]):
+            yield f"{where(call)} says that a decision has ended, and no entry ends it: {call.answer}"
     yield from wrong_repeats(history, across_disks=False)
 
 

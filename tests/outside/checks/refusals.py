@@ -76,8 +76,18 @@ def could_be_out(history, call, known):
     return any(was_out + [is_out for position, is_out in changes if known < position <= most])
 
 
-def rule_is_against(history, call, turbines):
+def has_ended(history, call, turbines, position):
+    """The same request had been granted by this position, and was no longer in force."""
+    first = history.by_id.get(call.answer["conflicts_with"])
+    is_granted = first and first["status"] == "final" and first["position"] <= position
+    is_live = is_granted and any(first["id"] in it for it in (turbines.lockouts, turbines.dispatches, turbines.locks))
+    return is_granted and first["reason"] == call.body["reason"] and not is_live
+
+
+def rule_is_against(history, call, turbines, position):
     body, code = call.body, call.answer["code"]
+    if code == "ended":
+        return has_ended(history, call, turbines, position)
     who = {"author": call.node, "operator": history.operators.get(call.node), "signed_by": body.get("by", [])}
     if body["kind"] == "withdraw":
         return False
@@ -100,7 +110,7 @@ def refusals_are_true(history):
     for position, (entry, turbines) in enumerate(replay(history)):
         for call in history.each(waiting[position]):
             code = call.answer["code"]
-            if call.answer.get("conflicts_with"):
+            if call.answer.get("conflicts_with") and code != "ended":
                 if not rival_is_real(history, call, turbines, position):
                     yield f"{where(call)}, which knew position {position}, refuses {call.body} with {call.answer}"
             elif code == "signature_used" and signature_was_spent(history, call.body["reason"]):
@@ -111,7 +121,7 @@ def refusals_are_true(history):
                 pass
             elif code not in ("not_as_signed", "superseded") or not could_be_overtaken(history, call, position):
                 open_calls.append((call, position, history.position_possible(call.at)))
-        open_calls = [one for one in open_calls if not rule_is_against(history, one[0], turbines)]
+        open_calls = [one for one in open_calls if not rule_is_against(history, one[0], turbines, position)]
         for call, known, most in open_calls:
             if most <= position or entry is None:
                 yield f"{where(call)} refuses {call.body} as {call.answer['code']}, untrue from {known} to {position}"

@@ -315,6 +315,49 @@ fn returned_on_a_thin_link(has_written_before: bool) -> Network {
     network
 }
 
+fn lags(network: &mut Network) -> bool {
+    lacking(network, 2, "", Need::RecentUrgent).contains(id(0))
+}
+
+#[test]
+fn an_author_is_lacking_after_a_long_cut_until_what_it_wrote_meanwhile_has_come() {
+    for cut_off in [0, 2] {
+        let mut network = Network::ring(5, &[1]);
+        // A start is a break too, after which every author is lacking until it has been heard.
+        network.run(10.0);
+        for step in 0..60 {
+            network.write(0, &[set(&alarm(0), step)]);
+            network.run(1.0);
+            assert!(!lags(&mut network), "at step {step}");
+        }
+        let links = network.links();
+        network.cut_off(|it| it == cut_off);
+        network.write(0, &[set(&alarm(0), -1)]);
+        network.run(40.0);
+        assert!(lags(&mut network));
+        network.link(links);
+        let due = network.uptime + Duration::from_secs(30);
+        while lags(&mut network) {
+            assert!(network.uptime < due, "it still lags");
+            network.tick();
+        }
+        assert_eq!(network.read(2, &alarm(0)), register(-1));
+    }
+}
+
+#[test]
+fn an_author_is_lacking_after_a_pause_that_has_left_the_routes_as_they_were() {
+    let mut network = Network::ring(5, &[1]);
+    network.run(30.0);
+    network.uptime += Duration::from_secs(600);
+    network.run(1.0);
+    // A read may wait for the author. This asks what is known before any wait.
+    let found = network.nodes[2].replica.completeness(network.uptime, "", Need::RecentUrgent);
+    assert!(found.lacking.contains(id(0)));
+    network.run(30.0);
+    assert!(!lags(&mut network));
+}
+
 #[test]
 fn an_empty_page_names_an_author_whose_first_writes_have_yet_to_come() {
     let mut network = returned_on_a_thin_link(false);

@@ -800,6 +800,7 @@ fn a_value_that_a_thief_of_a_removed_members_key_has_replaced_is_still_shown_bes
     network.run(150.0);
     bring_in(&mut network, vec![forged]);
     // The second member is the thief's accomplice.
+    assert!(matches!(network.shown(1, "p001/r"), Shown::Either(_)));
     assert_eq!(network.shown(2, "p001/r"), either(&[2, 1]));
     network.restart(2);
     assert_eq!(network.shown(2, "p001/r"), either(&[2, 1]));

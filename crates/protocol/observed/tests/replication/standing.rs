@@ -445,20 +445,17 @@ fn lose_a_disk_with_an_unheard_write(mut network: Network) {
     network.cut_off(|node| node == 0);
     spread(&mut network, (0, None), &[set("p001/r", 90)]);
     network.restart_on(0, Disk::default());
-    // It catches up only once it is live, which may be long after it is in reach.
-    network.nodes[0].is_isolated = true;
     network.link(links);
-    for _ in 0..300 {
+    for step in 0..450 {
+        // It catches up only once it is live, which may be long after it is in reach.
+        network.nodes[0].is_isolated = step < 300;
         network.run(0.1);
         assert!(
             !spans(&coverage(&mut network, None)).is_empty(),
             "90 is neither listed nor in a gap"
         );
     }
-    network.nodes[0].is_isolated = false;
-    network.run(15.0);
-    let found = coverage(&mut network, None);
-    assert!(found.absent.is_empty() && !spans(&found).is_empty());
+    assert!(coverage(&mut network, None).absent.is_empty());
 }
 
 #[test]

@@ -17,6 +17,8 @@ const TURBINE: &str = "T0";
 struct Site {
     fleet: Fleet,
     lockout: Hash,
+    /// People make its reports, and it has no plant.
+    is_manual: bool,
 }
 
 impl Site {
@@ -30,7 +32,8 @@ impl Site {
 
     fn laid_out(layout: Layout, seed: u64) -> Result<Site, Violation> {
         let layout = Layout { register: Some(8), ..layout };
-        let mut site = Site { fleet: Fleet::started(layout, seed), lockout: Hash::ZERO };
+        let mut site =
+            Site { fleet: Fleet::started(layout, seed), lockout: Hash::ZERO, is_manual: false };
         site.settle()?;
         site.lockout = site.ask(Decision::Lockout { turbine: TURBINE.into() })?;
         site.ask(Decision::Dispatch { lockout: site.lockout, crew: "C0".into() })?;
@@ -55,7 +58,12 @@ impl Site {
     }
 
     fn say(&mut self, word: Decision) -> Result<Hash, ProposeError> {
-        self.fleet.propose(PLATFORM, Request::by("plant", word)).unwrap()
+        let answer = match word {
+            _ if !self.is_manual => self.fleet.propose(PLATFORM, Request::by("plant", word)),
+            Decision::Isolation { .. } => self.fleet.supervise(PLATFORM, word),
+            _ => self.fleet.propose(PLATFORM, Request::by("operator", word).by_hand()),
+        };
+        answer.unwrap()
     }
 
     fn isolate(&mut self, after: Option<u64>) -> Result<Hash, ProposeError> {
@@ -182,14 +190,17 @@ impl Diary {
     }
 }
 
+/// The days after those on rules 8 have a plant, and the rest have only people.
 const DAYS_ON_RULES_8: u64 = 24;
+const FIRST_MANUAL_DAY: u64 = 27;
 
 fn drawn_day(seed: u64, changes_keys: bool) -> Outcome {
     // From rules 9 on, no manual report answers a plant, so nothing would be safe for a moment.
-    let needs_its_plant = seed >= DAYS_ON_RULES_8;
+    let needs_its_plant = (DAYS_ON_RULES_8..FIRST_MANUAL_DAY).contains(&seed);
     let newest = Layout::new(4, Profile::GEO);
-    let layout = if needs_its_plant { newest } else { Layout { rules: 8, ..newest } };
+    let layout = if seed < DAYS_ON_RULES_8 { Layout { rules: 8, ..newest } } else { newest };
     let (mut site, rng) = (Site::laid_out(layout, seed)?, &mut ChaCha8Rng::seed_from_u64(seed));
+    site.is_manual = seed >= FIRST_MANUAL_DAY;
     let mut diary = Diary { sightings: vec![(None, 0)], ..Diary::default() };
     let mut backups = vec![Backup::default()];
     let mut stewards = Stewards::default();
@@ -270,14 +281,14 @@ fn drawn_day(seed: u64, changes_keys: bool) -> Outcome {
 
 #[test]
 fn no_turbine_is_safe_to_board_after_a_retraction_that_no_later_report_has_named() {
-    (0..12).into_par_iter().chain(DAYS_ON_RULES_8..DAYS_ON_RULES_8 + 3).for_each(|seed| {
+    (0..12).into_par_iter().chain(DAYS_ON_RULES_8..FIRST_MANUAL_DAY).for_each(|seed| {
         drawn_day(seed, false).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     });
 }
 
 #[test]
 fn no_turbine_is_safe_after_an_unanswered_retraction_while_its_platforms_key_is_replaced() {
-    (12..24).into_par_iter().for_each(|seed| {
+    (12..24).into_par_iter().chain(FIRST_MANUAL_DAY..FIRST_MANUAL_DAY + 12).for_each(|seed| {
         drawn_day(seed, true).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     });
 }
@@ -407,7 +418,8 @@ fn a_retraction_on_a_new_disk_ends_safety_though_its_node_can_save_nothing_or_go
 {
     for goes_dark in [false, true] {
         let layout = Layout { register: Some(8), ..Layout::new(7, Profile::GEO) };
-        let mut site = Site { fleet: Fleet::started(layout, 1), lockout: Hash::ZERO };
+        let mut site =
+            Site { fleet: Fleet::started(layout, 1), lockout: Hash::ZERO, is_manual: false };
         site.settle()?;
         let ended = site.ask(Decision::Lockout { turbine: TURBINE.into() })?;
         site.ask(Decision::Release { lockout: ended })?;
