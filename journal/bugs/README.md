@@ -6,6 +6,7 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 
 ## Found in 0.4.0
 
+- [An OPC UA server's clock that was set as a session began dated every reading wrongly](in-0.4.0/a-clock-that-was-set-as-a-session-began.md)
 - [Four gaps in the cures of the bridges](in-0.4.0/safe9-gaps-in-the-bridges-cures.md)
 - [A NOT isolated report waited behind other nodes' backlogs](in-0.4.0/a-not-isolated-behind-a-backlog.md)
 - [After a restart with a backlog, every node thought that the fleet was stuck](in-0.4.0/a-restart-with-a-backlog-left-every-node-stuck.md)

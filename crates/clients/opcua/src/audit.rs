@@ -12,7 +12,7 @@ use opcua::client::Session;
 use opcua::types::{AttributeId, NodeId, ReadValueId, TimestampsToReturn, VariableId, Variant};
 
 use crate::browse::{self, Found, Listing};
-use crate::clock::Clock;
+use crate::clock::{Clock, Comparison};
 use crate::readings::Saver;
 use crate::session;
 
@@ -30,11 +30,12 @@ pub struct Audit {
 }
 
 impl Audit {
-    /// `namespaces` are those that the server had before it was browsed.
+    /// `namespaces` are those that the server had before it was browsed. The clocks were `first` compared before
+    /// any value came, so that no value is dated by a setting of the clock that the audit has missed.
     pub async fn run(
         &mut self,
         session: &Session,
-        (namespaces, found): (&Namespaces, &Found),
+        (namespaces, found, first): (&Namespaces, &Found, Option<Comparison>),
         saver: &Saver,
     ) -> Result<Infallible> {
         let handles = Vec::from_iter((1..).zip(&found.variables).map(|(at, it)| (at, &it.id)));
@@ -42,7 +43,6 @@ impl Audit {
             (handles.chunks(READS_PER_TURN).cycle(), found.folders.iter().cycle());
         let (began, mut flaw, mut turn) = (Instant::now(), None, 0);
         let clock = Clock::of(session);
-        let first = clock.compare(session).await;
         loop {
             tokio::time::sleep(TURN).await;
             turn += 1;

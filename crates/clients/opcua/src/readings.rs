@@ -72,13 +72,14 @@ pub async fn follow(
         let (ended, ending) = mpsc::channel();
         let saver =
             Saver::new(variables, keys, writer.clone(), (Clock::of(session), health), ended);
+        let clocks = Clock::of(session).compare(session).await;
         let pulses = subscribe(session, variables, &saver).await?;
         tracing::info!(source = source.name, variables = variables.len(), "subscribed");
         has_subscribed = true;
         tokio::select! {
             biased;
             failure = watch_over(session, (&ending, &pulses), shut, writer, check_health) => failure,
-            failure = audit.run(session, (&namespaces, &found), &saver) => failure,
+            failure = audit.run(session, (&namespaces, &found, clocks), &saver) => failure,
         }
     };
     let job = async |session: &Session| {
