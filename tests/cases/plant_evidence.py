@@ -349,7 +349,7 @@ def false_that_is_lost_while_a_proving_waits_for_its_controller_gives_a_warning(
     """Sam proves T042 dead, and then it runs for a moment. In the control Cat has countersigned by then."""
     with_a_bridge(site, "--turbine", "T042")
     do(site, "lockout T042 --crew C3 @sam")
-    draft = re.search(r"tidewatch sign (\w+)", attempt(site, "prove-dead T042 --for 60 @sam --wait 0", "v001")[1])[1]
+    draft = re.search(r"tidewatch sign (\w+)", attempt(site, "prove-dead T042 --for 60 @sam --wait 0", "p002")[1])[1]
     until("the draft ashore", lambda: site.get("/v1/drafts", "p003")["drafts"])
     countersign = lambda: do(site, f"sign {draft} @cat --yes", node="p003")
     if not trigger:
