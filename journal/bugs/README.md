@@ -26,6 +26,14 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [week7-2: a live string was paged as ended, and no page named the live turbine](in-0.4.0/week7-2-a-live-string-was-paged-as-ended.md)
 - [leads7-15, K28: a lock that was on a turbine with no report for under a second could page nobody](in-0.4.0/leads7-15-a-lock-of-under-a-second.md)
 - [console-control-2: people whom the muster had on a turbine counted for nothing in its alarms](in-0.4.0/console-control-2-sighted-people-raised-no-alarm.md)
+- [paging9-1: a person who went back onto a live turbine paged nobody](in-0.4.0/paging9-1-a-second-visit-to-a-live-turbine.md)
+- [paging9-2: an old `close` signed for a later visit](in-0.4.0/paging9-2-an-old-close-signed-for-a-later-visit.md)
+- [paging9-3: a NOT isolated in a cut pages no other node if its people have left](in-0.4.0/paging9-3-a-not-isolated-in-a-cut-whose-people-left.md). *Open.*
+- [paging9-4: a crew's dispatch hid a sighting on a live turbine](in-0.4.0/paging9-4-a-dispatch-hid-a-sighting.md)
+- [paging9-5: a NOT isolated on a joined turbine with no lockout paged nobody](in-0.4.0/paging9-5-a-not-isolated-on-a-joined-turbine-with-no-lockout.md)
+- [paging9-6: in a cut, a second NOT isolated on a joined turbine paged nobody](in-0.4.0/paging9-6-a-second-report-on-a-joined-turbine-in-a-cut.md)
+- [paging9-7: an incident's rank fell, and a new lock then paged nobody](in-0.4.0/paging9-7-an-incidents-rank-fell.md)
+- [paging9-8: under rules 8, a node that was away pages for what has been signed for](in-0.4.0/paging9-8-a-node-that-was-away-pages-for-what-was-signed.md). *Open.*
 - [console-control-8: an unacknowledged NOT isolated had no banner once it had ended](in-0.4.0/console-control-8-no-banner-for-an-ended-alarm.md)
 - [guards-5: many stops of a large group held up a NOT isolated for 20 s](in-0.4.0/guards-5-many-stops-held-up-a-not-isolated.md)
 - [K30: after a power cut of the fleet, nobody was told that crews might be overdue](in-0.4.0/K30-overdue-after-a-power-cut.md)

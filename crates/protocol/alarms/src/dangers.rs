@@ -2,6 +2,7 @@
 //!
 //! They need no more of a node than its ledger and its pending proposals, so they hold in every state of the node.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -9,21 +10,23 @@ use serde_json::json;
 use tidewatch_api_types::record::name;
 use tidewatch_api_types::{AlarmKind, Time};
 use tidewatch_fleet::MemberId;
-use tidewatch_ledger::{Barred, Cause, Incident, Ledger, Lockout, Mark, Proposal, Unheeded};
+use tidewatch_ledger::{
+    Barred, Cause, Decision, Incident, Ledger, Lockout, Mark, Proposal, Unheeded,
+};
 
-use crate::standing::{Course, Evidence, Kept, Names, Standing, id_of, is_manned};
+use crate::standing::{Course, Evidence, Kept, Names, Sightings, Standing, id_of, is_manned};
 
 /// What an alarm about an outage has in place of a turbine.
 pub(crate) const THE_FLEET: &str = "the fleet";
 
 /// For each turbine, the people whom the muster last saw there. They may have hung no lock.
-pub type Sighted = BTreeMap<String, BTreeSet<String>>;
+pub type Sighted = BTreeMap<String, Sightings>;
 
 /// Each lockout on whose turbine people were last seen who have no lock on it, with those people.
 pub(crate) fn seen_without_locks<'a>(
     ledger: &'a Ledger,
     sighted: &'a Sighted,
-) -> impl Iterator<Item = (&'a Lockout, BTreeSet<String>)> {
+) -> impl Iterator<Item = (&'a Lockout, Sightings)> {
     sighted.iter().filter_map(|(turbine, people)| {
         let (lockout, mut people) = (ledger.lockout_on(turbine)?, people.clone());
         ledger.worksite(lockout).people().for_each(|it| _ = people.remove(it));
@@ -63,17 +66,37 @@ pub fn dangers<'a>(
         standing.has_ended = false;
         if let Cause::Barred(it) = cause {
             standing.reported.extend(it.reported);
-            standing.add_people(seen.get(&it.lockout));
+            standing.add_sighted(seen.get(&it.lockout));
         }
     }
+    let has_people = |it: &&Lockout| is_manned(it) || seen.contains_key(&it.id);
+    let joined = LazyCell::new(|| by_joined_turbine(ledger, ledger.lockouts().filter(has_people)));
     for report in pending.filter(|it| !ledger.is_spent(it)) {
-        for lockout in ledger.would_retract(report) {
-            if is_manned(lockout) || seen.contains_key(&lockout.id) {
-                all.add_pending(lockout, report).add_people(seen.get(&lockout.id));
-            }
+        let retracted = ledger.would_retract(report);
+        // A turbine that has joined a string need have no lockout.
+        let is_a_report = matches!(report.decision(), Decision::Retraction(_));
+        let named = ledger.scope(report.request()).turbine.filter(|_| is_a_report);
+        let turbines = retracted.iter().map(|it| &it.turbine).chain(&named);
+        let beside = turbines.filter_map(|it| joined.get(it)).flatten();
+        for lockout in retracted.iter().chain(beside).copied().filter(has_people) {
+            all.add_pending(lockout, report).add_sighted(seen.get(&lockout.id));
         }
     }
     all.by_id
+}
+
+/// For each turbine that has joined a locked-out string, those of these lockouts that are on the string.
+fn by_joined_turbine<'a>(
+    ledger: &'a Ledger,
+    lockouts: impl Iterator<Item = &'a Lockout>,
+) -> BTreeMap<&'a String, Vec<&'a Lockout>> {
+    let mut all = BTreeMap::<_, Vec<_>>::new();
+    for lockout in lockouts {
+        for part in ledger.worksite(lockout).parts().filter(|it| it.has_joined_since) {
+            all.entry(part.turbine).or_default().push(lockout);
+        }
+    }
+    all
 }
 
 struct Dangers<'a> {
@@ -128,7 +151,8 @@ impl Dangers<'_> {
             arrivals: 0,
         }));
         Arc::make_mut(&mut standing.names).add(&Names::aboard(ledger, lockout));
-        let is_a_part = |name: &String| ledger.other_parts(lockout).any(|it| it.turbine == *name);
+        let is_a_part =
+            |name: &String| ledger.worksite(lockout).parts().any(|it| it.turbine == name);
         standing.reported.extend(named.filter(is_a_part));
         (standing.is_pending, standing.has_ended) = (true, false);
         if let Evidence::Incident(course) = &mut standing.evidence {

@@ -1,8 +1,9 @@
 //! One alarm at one node, from its page to its end, and which receipts cover it.
 //!
-//! **An incident is covered by a receipt with its very digest,** which takes in its mark, its pending reports and
-//! everyone whom nobody has signed for. A `Close` in the order covers it too, unless this node knows of more than
-//! the ledger's incident has. So does a receipt that has pending reports besides: its signer was shown more.
+//! **An incident is covered by a receipt with its very digest,** which takes in its mark, its pending reports, its
+//! sightings and everyone whom nobody has signed for. A `Close` in the order covers it too, unless this node knows
+//! of more than the ledger's incident has. So does a receipt that has pending reports besides: its signer was
+//! shown more.
 //!
 //! **A sampled alarm is covered by a receipt with its facts.** A silence, an overdue crew or a stray lock can end and
 //! come back with the same facts. So its receipt must also name a head since which this node has seen it stand.
@@ -18,7 +19,7 @@ use tidewatch_ledger::{Closed, Mark};
 
 use crate::look::{Look, Sight};
 use crate::receipt::Receipt;
-use crate::standing::{Course, Evidence, Facts, Names, Standing};
+use crate::standing::{Course, Evidence, Facts, Names, Sightings, Standing};
 use crate::summary::summary;
 
 /// A silence has lasted ten seconds when it becomes an alarm, and looks come every second. Nodes see it begin up to
@@ -57,6 +58,9 @@ struct Known {
     era: Option<Mark>,
     /// and those in it for whom only this node's own record wants a signature.
     unkept: Names,
+    /// The last sightings of those who are there with no lock, or were and have not been signed for.
+    #[serde(default, skip_serializing_if = "Sightings::is_empty")]
+    sightings: Sightings,
 }
 
 /// What this start has seen of it, by uptime.
@@ -90,8 +94,13 @@ fn few_or_none<S: Serializer>(facts: &BTreeSet<Mark>, to: S) -> Result<S::Ok, S:
     to.collect_seq(facts.iter().filter(|_| facts.len() <= FACTS_SAVED_MAX))
 }
 
-fn digest_of(mark: Option<(u64, Mark)>, pending: &BTreeSet<Mark>, names: &Names) -> Mark {
-    Mark::of(&(mark, pending, &names.people, &names.crews))
+fn digest_of(
+    mark: Option<(u64, Mark)>,
+    pending: &BTreeSet<Mark>,
+    names: &Names,
+    sightings: &Sightings,
+) -> Mark {
+    Mark::of(&(mark, pending, &names.people, &names.crews, sightings))
 }
 
 pub(crate) fn is_a_silence(kind: AlarmKind) -> bool {
@@ -172,14 +181,18 @@ impl Occurrence {
         let mark = if is_earlier { self.known.mark } else { course.mark };
         let kept = course.kept.as_ref().filter(|_| !is_earlier);
         let has_new_report = !course.pending.is_subset(&self.known.facts);
+        let has_new_sighting = course.sightings.iter().any(|(person, all)| {
+            self.known.sightings.get(person).is_none_or(|known| !all.is_subset(known))
+        });
         let was_seen = match course.kept {
             Some(_) => self.known.era == look.era,
             None => look.sight < Sight::Live && !standing.has_ended,
         };
-        if is_earlier && was_seen && course.pending.is_empty() {
+        if is_earlier && was_seen && course.pending.is_empty() && !has_new_sighting {
             return false;
         }
         let has_grown = has_new_report
+            || has_new_sighting
             || mark != self.known.mark
             || !self.names().includes(&standing.names)
             || self.known.digests.is_empty();
@@ -188,8 +201,9 @@ impl Occurrence {
             let is_reported_again =
                 course.report > self.known.report && self.known.facts.is_empty();
             let mut unkept = std::mem::take(&mut self.known.unkept);
+            let mut sightings = std::mem::take(&mut self.known.sightings);
             if !self.shown.needs_acknowledgement {
-                unkept = Names::default();
+                (unkept, sightings) = Default::default();
             } else if self.known.era != look.era || self.known.era.is_none() || kept.is_none() {
                 unkept.add(&self.names());
             }
@@ -200,13 +214,14 @@ impl Occurrence {
                 self.page_afresh(look.time);
             }
             unkept.add(&standing.names);
+            sightings.extend(course.sightings.clone());
             let mut names = unkept.clone();
             if let Some(kept) = kept {
                 unkept.people.retain(|it| !kept.names.people.contains(it));
                 unkept.crews.retain(|it| !kept.names.crews.contains(it));
                 names.add(&kept.names);
             }
-            let digest = digest_of(mark, &course.pending, &names);
+            let digest = digest_of(mark, &course.pending, &names, &sightings);
             self.show(names);
             self.known = Known {
                 digests: vec![digest],
@@ -216,6 +231,7 @@ impl Occurrence {
                 reported: std::mem::take(&mut self.known.reported),
                 era: kept.and(look.era),
                 unkept,
+                sightings,
             };
         }
         if let Some(kept) = kept.filter(|_| course.mark == self.known.mark) {
@@ -231,8 +247,11 @@ impl Occurrence {
 
     /// Whether a `Close` of its incident is a signature for all that it shows.
     fn is_all_kept(&self) -> bool {
-        let Known { era, facts, unkept, .. } = &self.known;
-        era.is_some() && facts.is_empty() && Names::default().includes(unkept)
+        let Known { era, facts, unkept, sightings, .. } = &self.known;
+        era.is_some()
+            && facts.is_empty()
+            && sightings.is_empty()
+            && Names::default().includes(unkept)
     }
 
     /// Says whether the alarm has grown or come back.
@@ -337,7 +356,7 @@ impl Occurrence {
             digest: self.state().0,
             head: match self.known.mark {
                 None => self.watch.head,
-                mark => digest_of(mark, &BTreeSet::new(), &self.names()),
+                mark => digest_of(mark, &BTreeSet::new(), &self.names(), &self.known.sightings),
             },
             mark: self.known.era.and(self.known.mark).map(|it| it.1),
         }

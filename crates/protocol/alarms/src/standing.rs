@@ -1,6 +1,6 @@
 //! One alarm as a node sees it at one moment, with what a signature must cover.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -53,8 +53,13 @@ pub struct Course {
     /// Its last report in the order.
     pub report: u64,
     pub pending: BTreeSet<Mark>,
+    /// Of the people in it who have no lock on. The order knows nothing of these, so they change no mark.
+    pub sightings: Sightings,
     pub kept: Option<Kept>,
 }
+
+/// For each person, the sightings that put them on one turbine. A further visit has a further sighting.
+pub type Sightings = BTreeMap<String, BTreeSet<Mark>>;
 
 /// An incident as a ledger of rules 9 keeps it.
 #[derive(Debug, Clone)]
@@ -104,8 +109,11 @@ impl Names {
 }
 
 impl Standing {
-    pub(crate) fn add_people(&mut self, people: Option<&BTreeSet<String>>) {
-        Arc::make_mut(&mut self.names).people.extend(people.into_iter().flatten().cloned());
+    pub(crate) fn add_sighted(&mut self, sightings: Option<&Sightings>) {
+        if let (Some(sightings), Evidence::Incident(course)) = (sightings, &mut self.evidence) {
+            Arc::make_mut(&mut self.names).people.extend(sightings.keys().cloned());
+            course.sightings.clone_from(sightings);
+        }
     }
 
     /// It has ended, and the order has a signature for it.

@@ -18,7 +18,7 @@ use tidewatch_node::{Isolation, Node};
 
 use crate::dangers::{self, Sighted, seen_without_locks};
 use crate::evacuations::{Evacuation, evacuations};
-use crate::standing::{grants_aboard, is_manned};
+use crate::standing::{Sightings, grants_aboard, is_manned};
 
 /// Puts a turbine's isolation into words.
 pub type Describe = fn(&Ledger, &Lockout, Isolation) -> IsolationState;
@@ -81,8 +81,8 @@ impl Survey {
     }
 }
 
-fn seen_in_danger((lockout, people): (&Lockout, BTreeSet<String>)) -> (Alarm, Grounds) {
-    let (turbine, people) = (lockout.turbine.clone(), Vec::from_iter(people));
+fn seen_in_danger((lockout, seen): (&Lockout, Sightings)) -> (Alarm, Grounds) {
+    let (turbine, people) = (lockout.turbine.clone(), Vec::from_iter(seen.into_keys()));
     let names = people.join(", ");
     let facts = people.iter().map(Mark::of).collect();
     let alarm = Alarm {
@@ -231,7 +231,8 @@ fn raised(
             is_barred: false,
             since: None,
             what: format!("{} of its group {how}.", part.turbine),
-            fact: Mark::of(part.turbine),
+            // A NOT isolated on it is news, though no lockout shows that.
+            fact: Mark::of(&(part.turbine, ledger.is_retracted(part.turbine))),
         };
         part.lockout.map_or_else(|| Some(unlocked()), unisolated)
     });

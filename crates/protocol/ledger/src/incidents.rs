@@ -65,7 +65,7 @@ pub struct Barred {
     pub reported: BTreeSet<String>,
     pub crews: BTreeSet<String>,
     pub people: BTreeSet<String>,
-    /// The last [`Lockout::retraction`] of any part.
+    /// The last [`Lockout::retraction`] of any part, even one that has since left the string.
     pub report: u64,
     pub arrivals: u64,
 }
@@ -238,6 +238,11 @@ impl Ledger {
     pub fn barred_even_if_empty(&self, lockout: &Lockout) -> Option<Barred> {
         let parts = || self.worksite(lockout).lockouts();
         let barred = Vec::from_iter(parts().filter(|it| it.is_barred()));
+        // Were the rank to fall, a node would take each later state for an earlier one.
+        let kept = self.kept_incidents().and_then(|it| match &it.all.get(&lockout.id)?.cause {
+            Cause::Barred(it) => Some(it.report),
+            _ => None,
+        });
         (!barred.is_empty()).then(|| Barred {
             lockout: lockout.id,
             turbine: lockout.turbine.clone(),
@@ -247,7 +252,7 @@ impl Ledger {
                 .collect(),
             crews: lockout.crews().map(|it| it.1.clone()).collect(),
             people: lockout.locked_on().map(|it| it.1.clone()).collect(),
-            report: parts().filter_map(|it| it.retraction).max().unwrap_or_default(),
+            report: parts().filter_map(|it| it.retraction).chain(kept).max().unwrap_or_default(),
             arrivals: lockout.arrivals,
         })
     }

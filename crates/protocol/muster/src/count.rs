@@ -60,6 +60,11 @@ impl Work {
         }
         work
     }
+
+    /// Leaves only what shows where a person has really been.
+    pub fn forget_dispatches(&mut self) {
+        self.dispatches.clear();
+    }
 }
 
 /// All that one node knows of people.

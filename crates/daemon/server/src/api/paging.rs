@@ -130,7 +130,9 @@ async fn follow_sightings(api: Api) -> Result<(), Problem> {
     loop {
         if is_due && let Ok(found) = api.sighted_on_turbines().await {
             let mut sighted = Sighted::new();
-            found.into_iter().for_each(|it| _ = sighted.entry(it.0).or_default().insert(it.1));
+            for (turbine, person, id) in found {
+                sighted.entry(turbine).or_default().entry(person).or_default().insert(id.into());
+            }
             api.pages.sighted.send_replace(sighted.into());
         } else if !is_due {
             // People may move on before the next report.

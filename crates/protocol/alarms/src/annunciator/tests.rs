@@ -337,3 +337,16 @@ fn the_page_of_a_fleets_stop_names_24_people_and_counts_the_rest() {
     );
     assert_eq!(raised.people.len(), 3000);
 }
+
+#[test]
+fn a_further_sighting_of_the_same_person_needs_a_further_signature() {
+    let seen =
+        |id| barred(Course { sightings: [("ada".into(), [Mark(id)].into())].into(), ..course(7) });
+    let mut rig = watching(100, 102, seen(1));
+    let signature = rig.signature();
+    let mut rig = rig.signs().restarted();
+    rig.watches(102..104, Some(barred(course(7)))).watches(104..106, Some(seen(1)));
+    assert!(!rig.alarm().needs_acknowledgement);
+    assert!(rig.watches(106..108, None).watches(108..110, Some(seen(2))).pages_despite(&signature));
+    assert!(!watching(100, 110, seen(2)).pages_despite(&rig.signature()));
+}

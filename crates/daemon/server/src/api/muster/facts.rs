@@ -81,12 +81,13 @@ impl Api {
             return Ok(Vec::new());
         }
         let roll_calls = self.declared_at_a_glance(Topic::RollCalls).await?.roll_calls();
-        let (facts, trails) = self.facts(roll_calls, sightings).await?;
+        let (mut facts, trails) = self.facts(roll_calls, sightings).await?;
+        // That a crew has been sent elsewhere does not show that anyone has left.
+        facts.work.forget_dispatches();
         aside(move || {
             let mut sighted = Vec::new();
             for row in facts.with(&trails).everyone() {
-                let Some(latest @ Source::Sighting(_)) = &row.source else { continue };
-                for source in [latest].into_iter().chain(&row.rivals) {
+                for source in row.source.iter().chain(&row.rivals) {
                     if let Source::Sighting(it) = source
                         && let Place::Turbine(turbine) = it.place()
                     {
