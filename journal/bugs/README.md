@@ -23,6 +23,11 @@ An entry says *open*, or that a test is expected to fail, as of the day that it 
 - [connectors-3, record-6: an acknowledgement covered a person or a report that its signer never saw](in-0.4.0/connectors-3-an-acknowledgement-covered-the-unseen.md)
 - [connectors-4: a NOT isolated at a cut-off node did not page if an earlier one was acknowledged](in-0.4.0/connectors-4-a-second-not-isolated-in-a-cut.md)
 - [operator-7: a refounding dropped each NOT isolated that had ended unacknowledged](in-0.4.0/operator-7-a-refounding-dropped-ended-alarms.md)
+- [safe9-1: a string did not protect a turbine that joined it](in-0.4.0/safe9-1-a-string-did-not-protect-a-turbine-that-joined-it.md)
+- [safe9-2: any sheet finished a half-made string](in-0.4.0/safe9-2-any-sheet-finished-a-half-made-string.md)
+- [safe9-3: a half-renamed string was locked out](in-0.4.0/safe9-3-a-half-renamed-string-was-locked-out.md)
+- [safe9-5: a permit left out another part's warning](in-0.4.0/safe9-5-a-permit-left-out-another-parts-warning.md)
+- [safe9-6: a permit outlasted a newcomer's proving](in-0.4.0/safe9-6-a-permit-outlasted-a-newcomers-proving.md)
 - [week7-2: a live string was paged as ended, and no page named the live turbine](in-0.4.0/week7-2-a-live-string-was-paged-as-ended.md)
 - [leads7-15, K28: a lock that was on a turbine with no report for under a second could page nobody](in-0.4.0/leads7-15-a-lock-of-under-a-second.md)
 - [console-control-2: people whom the muster had on a turbine counted for nothing in its alarms](in-0.4.0/console-control-2-sighted-people-raised-no-alarm.md)

@@ -39,7 +39,7 @@ pub struct Turbine {
 }
 
 impl Turbine {
-    fn group_like(&self, name: &str) -> Option<&String> {
+    pub(crate) fn group_like(&self, name: &str) -> Option<&String> {
         self.groups.iter().find(|it| is_same_name(it, name))
     }
 

@@ -33,6 +33,10 @@ pub struct Apply {
     // locked out. Give it for a large change. See journal/design/the-register-as-a-sheet.md.
     #[arg(long)]
     in_parts: bool,
+    /// Say that this group has all its turbines, though a change in parts left it unfinished.
+    // No sheet can show that, since an export of half a string looks like the whole.
+    #[arg(long, value_name = "GROUP")]
+    whole: Vec<String>,
     #[command(flatten)]
     terms: Terms,
 }
@@ -92,16 +96,7 @@ impl Apply {
     fn plan(&self, sheet: Changes) -> Result<(Amendment, Vec<Part>)> {
         let register = super::latest(&self.terms.client()?)?;
         let has_rules_9 = register.plants.is_some();
-        // An earlier run has ended half way, and this sheet says which turbines those groups have.
-        let mut unfinished = register.unfinished_groups.clone();
-        unfinished.retain(|group| {
-            sheet
-                .turbines
-                .iter()
-                .flat_map(|it| &it.groups)
-                .flatten()
-                .any(|it| is_same_name(it, group))
-        });
+        let unfinished = register.unfinished_groups.clone();
         let held = register.rows()?;
         let (missing, mut rows): (Vec<_>, Vec<_>) = super::edits_in(&self.folder, sheet, &held)?
             .into_iter()
@@ -123,32 +118,61 @@ impl Apply {
             parts[0].rows.len(),
             parts.len()
         );
-        mark_whole_groups(&mut parts, unfinished, &held);
+        let finished = self.finished(unfinished, &parts, &held)?;
+        mark_whole_groups(&mut parts, finished, &held);
         if !has_rules_9 {
             let split = parts.iter().flat_map(|it| it.whole_groups.keys());
             let mut strings = split.filter(|it| size_after(it, &parts, &held) <= PARTS_MAX);
             if let Some(group) = strings.next() {
                 bail!(
-                    "the turbines that join group {group} do not fit one decision, so half of it could be locked \
-                     out as the whole. That takes rules 9"
+                    "the turbines that join or leave group {group} do not fit one decision, so half of it could be \
+                     locked out as the whole. That takes rules 9"
                 );
             }
             parts.iter_mut().for_each(|it| it.whole_groups.clear());
         }
         Ok((held, parts))
     }
+
+    /// Of the groups that an earlier run left `unfinished`, those that this one carries on or names.
+    fn finished(
+        &self,
+        mut unfinished: Vec<String>,
+        parts: &[Part],
+        held: &Amendment,
+    ) -> Result<Vec<String>> {
+        for name in &self.whole {
+            let count = unfinished.iter().filter(|it| is_same_name(it, name)).count();
+            ensure!(count == 1, "--whole {name} does not name one unfinished group");
+        }
+        let rows = parts.iter().flat_map(|it| &it.rows).filter(|_| self.in_parts);
+        let names = Vec::from_iter(rows.flat_map(|it| it.regroups(held)).chain(&self.whole));
+        unfinished.retain(|group| {
+            let is_finished = names.iter().any(|it| is_same_name(it, group));
+            if !is_finished {
+                let group = print::plain(group);
+                eprintln!(
+                    "NOTE: group {group} stays unfinished, and can't be locked out. Apply its sheet again with \
+                     --in-parts. If it has all its turbines, give --whole {group}."
+                );
+            }
+            is_finished
+        });
+        Ok(unfinished)
+    }
 }
 
-/// Has each group that several parts add to wait for the last of them, and finishes the groups that were left
-/// `unfinished`.
-fn mark_whole_groups(parts: &mut Vec<Part>, unfinished: Vec<String>, held: &Amendment) {
-    let mut spans = BTreeMap::<_, (usize, usize)>::new();
+/// Has each group that several parts change wait for the last of them, and ends the wait of those that are
+/// `finished`.
+fn mark_whole_groups(parts: &mut Vec<Part>, finished: Vec<String>, held: &Amendment) {
+    let mut spans = BTreeMap::<String, (usize, usize)>::new();
     for (index, part) in parts.iter().enumerate() {
-        for group in part.rows.iter().flat_map(|it| it.joins(held)) {
-            spans.entry(group.clone()).or_insert((index, index)).1 = index;
+        for group in part.rows.iter().flat_map(|it| it.regroups(held)) {
+            let spelling = finished.iter().chain(spans.keys()).find(|it| is_same_name(it, group));
+            spans.entry(spelling.unwrap_or(group).clone()).or_insert((index, index)).1 = index;
         }
     }
-    for group in unfinished {
+    for group in finished {
         if parts.is_empty() {
             parts.push(Part::default());
         }
@@ -180,8 +204,8 @@ fn split(rows: Vec<Difference>, held: &Amendment, reason_bytes: usize) -> Result
         ROWS_BYTES_MAX.saturating_sub(reason_bytes + usize::from(has_passkeys) * PASSKEYS_BYTES);
     let (mut parts, mut used) = (Vec::<Part>::new(), 0);
     for string in by_string(rows, held) {
-        // Each group that is joined may be named once more, in `whole_groups`.
-        let groups = BTreeSet::from_iter(string.iter().flat_map(|it| it.joins(held)));
+        // Each group that is joined or left may be named once more, in `whole_groups`.
+        let groups = BTreeSet::from_iter(string.iter().flat_map(|it| it.regroups(held)));
         let names: usize = groups.iter().map(|it| it.len() + 2).sum();
         let sizes = string.iter().map(|it| bytes_of(it, held)).collect::<Result<Vec<_>>>()?;
         used += names;
@@ -199,15 +223,17 @@ fn split(rows: Vec<Difference>, held: &Amendment, reason_bytes: usize) -> Result
 }
 
 /// Gathers the rows that join one group, at the place of the first. A row that joins several goes with the group
-/// that the fewest join.
+/// that the fewest join. One that joins none goes with a group that it leaves.
 fn by_string(rows: Vec<Difference>, held: &Amendment) -> Vec<Vec<Difference>> {
     let mut joining = HashMap::<String, usize>::new();
     rows.iter()
-        .flat_map(|it| it.joins(held))
+        .flat_map(|it| it.regroups(held))
         .for_each(|it| *joining.entry(it.clone()).or_default() += 1);
     let (mut strings, mut places) = (Vec::<Vec<_>>::new(), HashMap::new());
     for row in rows {
-        let string = row.joins(held).into_iter().min_by_key(|it| joining[*it]).cloned();
+        let smallest =
+            |groups: Vec<&String>| groups.into_iter().min_by_key(|it| joining[*it]).cloned();
+        let string = smallest(row.joins(held)).or_else(|| smallest(row.leaves(held)));
         match string.map(|it| *places.entry(it).or_insert(strings.len())) {
             Some(place) if place < strings.len() => strings[place].push(row),
             _ => strings.push(vec![row]),

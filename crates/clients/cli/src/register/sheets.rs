@@ -253,6 +253,22 @@ impl Difference {
         row.groups.iter().flatten().filter(is_new).collect()
     }
 
+    /// The groups that it takes a turbine out of.
+    pub fn leaves<'a>(&self, held: &'a Amendment) -> Vec<&'a String> {
+        let kept = match &self.row {
+            Some(Row::Turbine(row)) if let Some(groups) = &row.groups => &groups[..],
+            None if self.table == Table::Turbine => &[],
+            _ => return Vec::new(),
+        };
+        let was = held.turbines.iter().filter(|it| it.name == self.name).flat_map(|it| &it.groups);
+        was.filter(|group| !kept.iter().any(|it| is_same_name(it, group))).collect()
+    }
+
+    /// The groups that it joins or leaves.
+    pub fn regroups<'a>(&'a self, held: &'a Amendment) -> Vec<&'a String> {
+        [self.joins(held), self.leaves(held)].concat()
+    }
+
     /// Fails if the register's row is no longer as it was `planned`. This one was filled in from that, so it would
     /// put back whatever has changed since.
     pub fn ensure_unchanged(&self, planned: &Amendment, present: &Amendment) -> Result<()> {

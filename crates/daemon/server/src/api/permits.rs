@@ -7,18 +7,18 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use qrcode::render::svg;
 use serde::{Deserialize, Serialize};
-use tidewatch_api_types::Permit;
 use tidewatch_api_types::text::short;
-use tidewatch_fleet::{BlsKey, Hash};
-use tidewatch_ledger::{self as ledger, Decision, Proof, Request};
-use tidewatch_node::ProposeError;
+use tidewatch_api_types::{Permit, ProvingWarning};
+use tidewatch_fleet::{BlsKey, Hash, Now, Timestamp};
+use tidewatch_ledger::{self as ledger, Decision, Lockout, Proof, Request};
+use tidewatch_node::{Isolation, Node, ProposeError};
 use tidewatch_storage::folder::tokens::Bearer;
 use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
 use super::extract::{Json, Path, Query};
 use super::freshness::{Pace, Patience, Staleness, Tense, persist};
-use super::isolation_state::{isolation_state, warned};
+use super::isolation_state::{isolation_state, proving_warning};
 use super::{Api, Problem, Time, lockouts, proofs};
 use crate::permit;
 
@@ -49,6 +49,31 @@ pub async fn permit(
     persist(patience, || issue(&api, &given, patience)).await
 }
 
+/// The weakest of what a permit rests on, over every part of its string.
+struct Caveats {
+    /// None if every part is proved dead.
+    plant_heard: Option<bool>,
+    warning: Option<ProvingWarning>,
+    /// Of any part's proving.
+    first_lapse: Option<Timestamp>,
+}
+
+impl Caveats {
+    fn of(node: &Node, now: Now, lockout: &Lockout) -> Caveats {
+        let parts = || node.ledger().worksite(lockout).lockouts();
+        let (isolation, time) = (node.isolation(now), node.alarm_time(now));
+        let is_heard = |part| match isolation(part) {
+            Isolation::Isolated { is_plant_heard, .. } => Some(is_plant_heard),
+            _ => None,
+        };
+        Caveats {
+            plant_heard: parts().filter_map(is_heard).min(),
+            warning: parts().filter_map(node.proving_warning(now)).max().map(proving_warning),
+            first_lapse: parts().filter_map(|it| it.basis(time)?.until()).min(),
+        }
+    }
+}
+
 pub(super) async fn issue(
     api: &Api,
     given: &str,
@@ -73,14 +98,14 @@ pub(super) async fn issue(
                         false => refusal(detail),
                     })
                 }
-                known if node.boardable(now)(lockout) => {
+                _ if node.boardable(now)(lockout) => {
                     let time = node.alarm_time(now);
                     Ok((
                         lockout.changed_at,
                         time,
                         node.ledger().basis_to_board(lockout, time),
                         node.ledger().permitted(lockout),
-                        warned(isolation_state(node.ledger(), lockout, known), node.proving_warning(now)(lockout)),
+                        Caveats::of(node, now, lockout),
                     ))
                 }
                 known
@@ -116,8 +141,8 @@ pub(super) async fn issue(
     let Proof::Finality(proof) = proofs::prove(api, id, current, patience).await? else {
         return Err(not_safe());
     };
-    let (latest, checked, basis, permitted, state) = last_change().await?;
-    let plant_heard = state.plant_heard;
+    let (latest, checked, basis, permitted, caveats) = last_change().await?;
+    let Caveats { plant_heard, warning, first_lapse } = caveats;
     if latest != position {
         return Err(Problem::unavailable("not_certified", "it has just changed again; ask again"));
     }
@@ -134,7 +159,7 @@ pub(super) async fn issue(
         )));
     }
     let board_by = checked.after(permit::BOARD_WITHIN);
-    let board_by = boarding.isolated.until().map_or(board_by, |until| until.min(board_by));
+    let board_by = first_lapse.map_or(board_by, |until| until.min(board_by));
     let check = ledger::Check { board_by, no_plant_is_heard: plant_heard == Some(false) };
     let stamping = api.node.with(move |node, _, _| (node.stamp(&permit, check), permit));
     let (stamp, permit) = stamping.await?;
@@ -146,7 +171,7 @@ pub(super) async fn issue(
         people: boarding.people,
         isolated: true,
         plant_heard,
-        warning: state.warning.map(|it| it.text().into()),
+        warning: warning.map(|it| it.text().into()),
         proved_dead: match boarding.isolated {
             ledger::Basis::ProvedDead(it) => Some(it.into()),
             _ => None,

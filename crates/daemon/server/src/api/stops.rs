@@ -38,15 +38,15 @@ pub(super) fn shown_group(ledger: &Ledger, group: &ledger::Group) -> Group {
 }
 
 pub(super) fn obstacle<'a>(node: &'a Node, now: Now) -> impl Fn(&'a Lockout) -> Option<Obstacle> {
-    let (ledger, stopped, unsafe_part) = (node.ledger(), node.stopped(), node.unsafe_part(now));
+    let (stopped, unsafe_part) = (node.stopped(), node.unsafe_part(now));
     let stops = stops(node);
     move |lockout| {
         // Only a crew waits for the other parts, and each part would ask about all of them.
         let part = lockout.dispatch.as_ref().and_then(|_| unsafe_part(lockout));
         let stop = stopped(lockout);
         let of_stop = stops.iter().find(|it| Some(it.id) == stop).map(Stop::in_words);
-        let of_part = part.zip(ledger.group_of(lockout)).map(|(part, group)| {
-            let (turbine, name) = (part.turbine, &group.name);
+        let of_part = part.map(|part| {
+            let (turbine, name) = (part.turbine, &part.group.name);
             match part.lockout {
                 None if part.has_joined_since => format!(
                     "{turbine} has JOINED its group {name}, and is not locked out. Lock {turbine} out, and isolate it."

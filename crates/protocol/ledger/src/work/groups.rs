@@ -5,6 +5,7 @@
 //!
 //! - All parts are locked out by one decision, or none. They stay its parts, whatever the register says later.
 //!   A turbine that the register adds to the group counts as a part too: see [`Worksite`](crate::Worksite).
+//!   From rules 9 on, it does so in the verdicts below as well.
 //! - No part is released while any part has a lock, a hold or a crew, and no crew is cleared while it has a
 //!   lock on any part.
 //! - A NOT isolated on one part bars all.
@@ -18,7 +19,7 @@ use tidewatch_fleet::{Hash, Timestamp};
 
 use super::{Case, Change, Work};
 use crate::lockouts::{self, Lockouts};
-use crate::{Aboard, Basis, Decision, Lock, Lockout, Override, Refusal, is_same_name};
+use crate::{Aboard, Basis, Decision, Lock, Lockout, Override, Refusal, SitePart, is_same_name};
 
 /// A request names them all, for its signer to read. A long string has a dozen turbines and two breakers.
 pub const PARTS_MAX: usize = 32;
@@ -82,15 +83,69 @@ impl Work {
         groups.by_id.get(groups.of_part.get(&lockout.id)?)
     }
 
-    /// The other parts of its group that are still locked out.
+    /// The group that it was locked out with, and those that its turbine has joined.
+    pub(super) fn strings_of<'a>(&'a self, lockout: &Lockout) -> Vec<&'a Group> {
+        self.group_of(lockout).into_iter().chain(self.joined_by(&lockout.turbine)).collect()
+    }
+
+    /// The groups that the register has put a turbine into since they were locked out.
+    fn joined_by(&self, turbine: &str) -> Vec<&Group> {
+        let groups = self.supplement.as_ref().map(|it| &it.groups);
+        let Some((groups, register)) =
+            groups.filter(|it| !it.by_id.is_empty()).zip(self.register.as_deref())
+        else {
+            return Vec::new();
+        };
+        let Ok(row) = register.turbine(turbine) else { return Vec::new() };
+        let has_joined = |group: &&Group| {
+            row.group_like(&group.name).is_some()
+                && group.parts.iter().all(|it| it.turbine != row.name)
+        };
+        groups.iter().filter(has_joined).collect()
+    }
+
+    /// Each turbine of these groups once, but for `own`.
+    pub(super) fn parts_beside<'a>(
+        &'a self,
+        own: &str,
+        groups: Vec<&'a Group>,
+    ) -> impl Iterator<Item = SitePart<'a>> + use<'a> {
+        let mut all = Vec::<SitePart>::new();
+        for group in groups {
+            let earlier = all.len();
+            let first = group.parts.iter().map(|it| (&it.turbine, it.live(&self.lockouts), false));
+            let joined = self.joined_since(group).map(|it| (it, self.lockouts.on(it), true));
+            for (turbine, lockout, has_joined_since) in first.chain(joined) {
+                let id = |it: Option<&Lockout>| it.map(|it| it.id);
+                let is_it = |it: &SitePart| it.turbine == turbine && id(it.lockout) == id(lockout);
+                if turbine != own && !all[..earlier].iter().any(is_it) {
+                    all.push(SitePart { turbine, group, lockout, has_joined_since });
+                }
+            }
+        }
+        all.into_iter()
+    }
+
+    /// Older rules tie only the turbines that were locked out together.
+    fn ties_newcomers(&self) -> bool {
+        self.safeguards.is_some()
+    }
+
+    /// The other parts of its string that are still locked out.
     pub fn other_parts(&self, lockout: &Lockout) -> impl Iterator<Item = &Lockout> + use<'_> {
-        let (own, parts) =
-            (lockout.id, self.group_of(lockout).into_iter().flat_map(|it| &it.parts));
-        parts.filter(move |it| it.lockout != own).filter_map(|it| it.live(&self.lockouts))
+        let mut parts = Vec::new();
+        if self.ties_newcomers() {
+            let all = self.parts_beside(&lockout.turbine, self.strings_of(lockout));
+            parts.extend(all.filter_map(|it| it.lockout));
+        } else if let Some(group) = self.group_of(lockout) {
+            parts.extend(group.parts.iter().filter_map(|it| it.live(&self.lockouts)));
+        }
+        parts.retain(|it| it.id != lockout.id);
+        parts.into_iter()
     }
 
     /// The turbines that the register has put into a group since that group was locked out.
-    pub(super) fn joined_since<'a>(&'a self, group: &'a Group) -> impl Iterator<Item = &'a String> {
+    fn joined_since<'a>(&'a self, group: &'a Group) -> impl Iterator<Item = &'a String> {
         let members = self.register.iter().flat_map(|it| it.members_of(&group.name));
         members.filter(|turbine| group.parts.iter().all(|it| it.turbine != **turbine))
     }
@@ -157,12 +212,6 @@ impl Work {
             && let Some(lockout) = self.lockouts.on(turbine)
         {
             self.other_parts(lockout).try_for_each(ensure_empty)?;
-            let groups = self.supplement.iter().flat_map(|it| it.groups.iter());
-            let joined = groups.filter(|group| {
-                self.safeguards.is_some() && self.joined_since(group).any(|it| it == turbine)
-            });
-            let parts = joined.flat_map(|it| &it.parts);
-            parts.filter_map(|it| it.live(&self.lockouts)).try_for_each(ensure_empty)?;
         }
         Ok(change)
     }
@@ -206,10 +255,16 @@ impl Work {
         parts.map(|it| it.turbine.clone()).collect()
     }
 
-    /// These turbines, and then the other parts of their groups.
+    /// These turbines, and then the other parts of their groups. One that has joined a string can make it live
+    /// before it has a lockout of its own.
     pub fn with_other_parts(&self, mut turbines: Vec<String>) -> Vec<String> {
         let live = turbines.iter().filter_map(|it| self.lockouts.on(it));
-        let others = live.flat_map(|it| self.other_parts(it)).map(|it| &it.turbine);
+        let free =
+            turbines.iter().filter(|it| self.ties_newcomers() && self.lockouts.on(it).is_none());
+        let joined = free.flat_map(|it| self.parts_beside(it, self.joined_by(it)));
+        let others =
+            live.flat_map(|it| self.other_parts(it)).chain(joined.filter_map(|it| it.lockout));
+        let others = others.map(|it| &it.turbine);
         let others = BTreeSet::from_iter(others.filter(|it| !turbines.contains(it)));
         turbines.extend(others.into_iter().cloned());
         turbines

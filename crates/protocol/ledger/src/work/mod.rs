@@ -199,10 +199,19 @@ impl Work {
         let supplement = self.supplement.as_ref().map(|whole| {
             let mut small = Supplement::default();
             small.resumed_at = whole.resumed_at;
-            self.group_of(lockout).into_iter().for_each(|it| small.groups.insert(it.clone()));
+            self.strings_of(lockout).into_iter().for_each(|it| small.groups.insert(it.clone()));
             small
         });
-        Work { register, lockouts, former_fleets, older_grants, supplement, ..Work::default() }
+        let safeguards = self.safeguards.as_ref().map(|_| Safeguards::default());
+        Work {
+            register,
+            lockouts,
+            former_fleets,
+            older_grants,
+            supplement,
+            safeguards,
+            ..Work::default()
+        }
     }
 
     /// People go on signing for it, so that a lock that was pending there still holds here.

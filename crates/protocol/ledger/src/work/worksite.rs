@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use tidewatch_fleet::{Hash, MemberId, Roster};
 
 use super::Work;
-use crate::{Hold, Lockout, Stop};
+use crate::{Group, Hold, Lockout, Stop};
 
 #[derive(Clone, Copy)]
 pub struct Worksite<'a> {
@@ -22,6 +22,8 @@ pub struct Worksite<'a> {
 #[derive(Debug, Clone, Copy)]
 pub struct SitePart<'a> {
     pub turbine: &'a String,
+    /// The one that ties it to the worksite.
+    pub group: &'a Group,
     /// None if it has been released, or has joined the string and is not locked out.
     pub lockout: Option<&'a Lockout>,
     /// The register has put it into the group since the group was locked out.
@@ -33,23 +35,10 @@ impl<'a> Worksite<'a> {
         Worksite { lockout, work, roster }
     }
 
-    /// The other turbines of its string: those that were locked out with it, and then those that
-    /// have joined since.
+    /// The other turbines of its string: those that were locked out together, and then those that
+    /// have joined since. A turbine that has joined a string has that string's.
     pub fn parts(self) -> impl Iterator<Item = SitePart<'a>> {
-        let (group, lockouts) = (self.work.group_of(self.lockout), &self.work.lockouts);
-        let own = self.lockout.id;
-        let others = group.into_iter().flat_map(|it| &it.parts).filter(move |it| it.lockout != own);
-        let others = others.map(|it| SitePart {
-            turbine: &it.turbine,
-            lockout: it.live(lockouts),
-            has_joined_since: false,
-        });
-        let joined = group.into_iter().flat_map(|it| self.work.joined_since(it));
-        others.chain(joined.map(|turbine| SitePart {
-            turbine,
-            lockout: lockouts.on(turbine),
-            has_joined_since: true,
-        }))
+        self.work.parts_beside(&self.lockout.turbine, self.work.strings_of(self.lockout))
     }
 
     /// Its own lockout, and then those of its parts.

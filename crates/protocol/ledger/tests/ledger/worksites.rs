@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidewatch_fleet::{Hash, MemberId, Timestamp};
-use tidewatch_ledger::{Amendment, Decision, Flaw, Refusal, Request};
+use tidewatch_fleet::{Hash, MemberId, Rules, Timestamp};
+use tidewatch_ledger::{Amendment, Decision, Flaw, Refusal, Request, Retracted};
 
 use crate::fleet::{Fleet, MINUTE, dispatch, lockout};
 use crate::groups::{in_groups, string};
@@ -43,6 +43,54 @@ fn a_turbine_that_joins_a_string_under_its_lockout_is_a_part_of_each_worksite() 
     assert_eq!(release.unwrap_err().code(), "part_in_use");
     fleet.ask(0, &["sam"], stop(Some("west"))).unwrap();
     assert_eq!(fleet.ledger.worksite(fleet.part("T001")).stops().count(), 1);
+}
+
+/// T004 joins S1, which is locked out.
+fn with_a_newcomer(rules: Rules) -> (Fleet, Hash) {
+    let mut fleet = Fleet::on_rules(rules, &string());
+    let first = fleet.lock_out_group("S1").unwrap();
+    fleet.change(rows(&[("T004", &["S1"])])).unwrap();
+    (fleet, first)
+}
+
+#[test]
+fn a_lock_on_a_turbine_that_joined_a_string_keeps_the_string_and_its_crew() {
+    for rules in [8, 9] {
+        let (mut fleet, first) = with_a_newcomer(rules);
+        let joined = fleet.ask(0, &["sam"], lockout("T004")).unwrap();
+        let parts = fleet.ledger.worksite(fleet.part("T004")).parts();
+        assert_eq!(Vec::from_iter(parts.map(|it| it.turbine.as_str())), ["T001", "T002"]);
+        let crew = fleet.ask(0, &["sam"], dispatch(first, "C1")).unwrap();
+        let lock = fleet.lock_on(joined, "ada");
+        let ends = [
+            Decision::Clear { dispatch: crew },
+            Decision::Release { lockout: fleet.part("T002").id },
+        ];
+        for end in ends.clone() {
+            assert_eq!(fleet.ask(0, &["sam"], end).is_err(), rules == 9);
+        }
+        fleet.ask(0, &["ada"], Decision::LockOff { lock }).unwrap();
+        for end in ends.into_iter().filter(|_| rules == 9) {
+            fleet.ask(0, &["sam"], end).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_string_and_a_turbine_that_joined_it_bar_each_other() {
+    for rules in [8, 9] {
+        for (reported, other, is_locked_out) in
+            [("T004", "T001", false), ("T004", "T002", true), ("T001", "T004", true)]
+        {
+            let (mut fleet, _) = with_a_newcomer(rules);
+            if is_locked_out {
+                fleet.ask(0, &["sam"], lockout("T004")).unwrap();
+            }
+            let report = Decision::Retraction(Retracted::Turbine(reported.into()));
+            fleet.ask(0, &[], report).unwrap();
+            assert_eq!(fleet.part(other).is_barred(), rules == 9, "{reported} and {other}");
+        }
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use tidewatch_fleet::{Hash, Rules};
 use tidewatch_ledger::{
-    Decision, Held, Hold, Ledger, Owner, Proposal, Request, Restore, Safeguard, Stop,
+    Decision, Held, Hold, Ledger, Lockout, Owner, Proposal, Request, Restore, Safeguard, Stop,
 };
 
 use super::{asking, restore_of};
@@ -67,20 +67,27 @@ impl Lacking<'_> {
     }
 
     /// A string whose lockout is not granted again comes back as separate turbines. So whoever is on one part
-    /// holds the others too. Rules 9 make no such hold if the string is tied again.
+    /// holds the others too. So it is with a turbine that had joined a string. Rules 9 make no such hold if the
+    /// two are tied again.
     fn ties<'a>(&self, carried: impl Fn(Hash) -> Option<&'a Proposal>) -> Vec<Restore> {
         let mut holds = Vec::new();
         for part in self.last.lockouts() {
-            let Some(group) = self.last.group_of(part) else { continue };
+            let group = self.last.group_of(part);
             let is_free = |turbine| self.base.lockout_on(turbine).is_none();
-            let will_be_tied = self.founded.roster().rules < REINSTATING_RULES
-                && carried(group.id).is_some()
-                && group.parts.iter().all(|it| is_free(&it.turbine));
-            if !will_be_tied && self.base.groups().all(|it| it.id != group.id) {
-                let grants = self.last.other_parts(part).flat_map(|it| it.as_holds());
-                let people = grants.filter(|it| it.of != Held::Lockout);
-                holds.extend(people.map(|it| restore_of(&part.turbine, None, it, self.founded)));
-            }
+            let comes_back = group.is_some_and(|group| {
+                let will_be_tied = self.founded.roster().rules < REINSTATING_RULES
+                    && carried(group.id).is_some()
+                    && group.parts.iter().all(|it| is_free(&it.turbine));
+                will_be_tied || self.base.groups().any(|it| it.id == group.id)
+            });
+            let kept = self.base.lockout_on(&part.turbine).filter(|it| it.id == part.id);
+            let stays_tied = |other: &Lockout| {
+                comes_back && self.last.group_of(other) == group
+                    || kept.is_some_and(|it| self.base.other_parts(it).any(|it| it.id == other.id))
+            };
+            let untied = self.last.other_parts(part).filter(|it| !stays_tied(it));
+            let people = untied.flat_map(|it| it.as_holds()).filter(|it| it.of != Held::Lockout);
+            holds.extend(people.map(|it| restore_of(&part.turbine, None, it, self.founded)));
         }
         holds
     }

@@ -120,6 +120,11 @@ export const provenBy = ({ by, countersigned_by: controller, until }) =>
 export const permitTerms = ({ turbine, crew, people, plant_heard: isPlantHeard, proved_dead: provedDead, warning, time, position }) => [
   `${turbine} was locked out, and safe for crew ${crew} to board.`,
   people.length > 0 ? `Locks on: ${people.join(", ")}.` : "Nobody of this crew had a lock on.",
-  provedDead ? [provenBy(provedDead), warning].join(" ").trim() : `Isolated, on its platform's word.${isPlantHeard === false ? " That is a person's word, and NO PLANT IS HEARD." : ""}`,
+  // A string's other turbines may rest on another kind of word than this one.
+  [
+    provedDead ? provenBy(provedDead) : "Isolated, on its platform's word.",
+    isPlantHeard === false && `${provedDead ? "Another part has only" : "That is"} a person's word, and NO PLANT IS HEARD.`,
+    warning,
+  ].filter(Boolean).join(" "),
   `Granted ${clock(time, 0)}, at position ${position}.`,
 ];
