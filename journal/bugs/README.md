@@ -426,6 +426,7 @@ The bugs that were found in release 0.2.0 and in its cures are in [a folder of t
 - [observed-29: after a second new key, a part of the old key's last batches showed before the rest](observed-29-an-old-keys-last-values-came-early.md)
 - [observed-30: a node that had just started showed a removal beside what it removed](observed-30-reads-opened-before-a-join.md)
 - [observed-33: a faded node's saved updates stayed on its own disk for a minute](observed-33-a-minute-on-one-disk.md)
+- [One lost push stalled a lifeline](one-lost-push-stalled-a-lifeline.md)
 - [observed-34: a unit that was only copied stood over one that had been given](observed-34-a-copied-unit-stood-over-a-given-one.md)
 - [observed-35: a retired key's thief could have its successor's batches undone](observed-35-a-thief-copied-fingerprints.md)
 - [operator-1: a retraction that a refounding left out, on a turbine with no lockout in its checkpoint](operator-1-a-retraction-left-out-with-its-lockout.md)

@@ -19,6 +19,7 @@ use super::message::{Message, Pace};
 use super::outbox::Outbox;
 use super::store::Store;
 use crate::port::Routes;
+use crate::state::vector::Place;
 
 /// A detour first lasts for twice the time that it takes to notice a withholder, and at most this
 /// many doublings of that.
@@ -63,6 +64,8 @@ pub struct Feeds {
     detours: BTreeMap<MemberId, Detour>,
     /// What former feeds have yet to be told.
     cancelled: BTreeMap<MemberId, MemberSet>,
+    /// The neighbours whose own updates came with a gap before them in this turn, and where those ended.
+    gaps: BTreeMap<MemberId, Place>,
 }
 
 impl Feeds {
@@ -110,6 +113,20 @@ impl Feeds {
         let feed = self.of(author);
         feed.is_out_of_step |= feed.peer == Some(peer);
         feed.wants_refresh |= feed.peer == Some(peer);
+    }
+
+    pub fn note_gap(&mut self, author: MemberId, refused: Place) {
+        self.gaps.insert(author, refused);
+    }
+
+    /// On the decisions' lane, since a subscription would wait for as long as the lost push.
+    pub fn tell_of_gaps(&mut self, store: &Store, outbox: &mut Outbox) {
+        for (author, refused) in std::mem::take(&mut self.gaps) {
+            let holding = store.holding(author);
+            if !holding.covers(refused) && outbox.routes.neighbours.contains(author) {
+                outbox.send(author, Class::Decisions, &Message::Gap(refused, holding.footings()));
+            }
+        }
     }
 
     /// We lack what `peer` takes us to hold of these authors' urgent snapshots.

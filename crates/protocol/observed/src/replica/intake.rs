@@ -141,6 +141,9 @@ impl Replica {
                 Some(Message::Skipped(seals)) => {
                     self.take_skipped(now.uptime, peer, seals);
                 }
+                Some(Message::Gap(refused, footings)) => {
+                    self.subscribers.go_back(now.uptime, peer, refused, footings);
+                }
                 None => {}
             }
         }
@@ -318,6 +321,9 @@ impl Replica {
         }
         let is_welcome = self.is_welcome(now, arrival);
         let Some(base) = holding.base_for(delta).filter(|_| is_welcome) else {
+            if is_welcome && *peer == author && arrival.pushed_at.is_some() {
+                self.feeds.note_gap(author, end);
+            }
             // What a new key's first run follows may be shut out.
             match is_welcome
                 && (arrival.pushed_at.is_none() || self.claims.need_pages.contains(author))

@@ -57,6 +57,8 @@ pub enum Message {
     OrphansWanted(Vec<(MemberId, Place)>),
     /// As it is logged.
     Orphan(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// "Your own updates up to this place came with a gap before them. I stand here." Release 0.4.0 ignores it.
+    Gap(Place, Vec<Footing>),
 }
 
 /// What a subscriber wants of an author.

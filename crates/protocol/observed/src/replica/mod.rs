@@ -605,6 +605,7 @@ impl Replica {
         self.hint_at_lag(outbox);
         self.probe(now, outbox);
         self.show_unpushed(now.uptime, outbox);
+        self.feeds.tell_of_gaps(&self.store, outbox);
         self.fetch(now.uptime, outbox);
         self.audit(now.uptime, outbox);
         self.push(now.uptime, relayed.contains(self.me), outbox);

@@ -8,6 +8,7 @@
 //!
 //! Our own updates can't wait so, since they are on one disk until they leave. When decisions leave
 //! telemetry no room, two subscribers get a *lifeline*: a trickle of those on the decisions' lane.
+//! A push that is lost there makes the later ones useless, so a lifeline goes back when it is told of a gap.
 //! Nor can they wait for a period. So a few subscribers are *drafted*, and pushed them live whatever they asked for.
 
 use std::cmp::Reverse;
@@ -27,6 +28,7 @@ use crate::port::{self, Routes};
 use crate::state::delta::Delta;
 use crate::state::holding::MARKS_MAX;
 use crate::state::patch::Footing;
+use crate::state::vector::Place;
 
 /// Anything larger would hold up the other authors on its lane. It is fetched, behind them.
 const DELTAS_BYTES_MAX: usize = 16 << 10;
@@ -76,6 +78,8 @@ struct Subscriber {
     /// For how long those have been due, while it could be sent something.
     overdue_by: Duration,
     lifeline_until: Duration,
+    /// How far the lifeline had gone when it last went back. A gap before that is old news.
+    went_back_from: Option<Place>,
     is_drafted: bool,
     /// Its footings for us at two earlier times, and when the later was noted. The last pushes may
     /// still be queued when a lifeline begins, so that goes on from the earlier. Few are noted while the
@@ -190,6 +194,27 @@ impl Subscribers {
                 it.pending.insert(me, Duration::ZERO);
             }
             it.is_drafted = is_drafted;
+        }
+    }
+
+    /// `peer` stands at `footings`, and could not take our push that ended at `refused`. Only a lifeline goes back,
+    /// and at its own pace, so a liar can draw no more than that share of the uplink.
+    pub fn go_back(
+        &mut self,
+        now: Duration,
+        peer: MemberId,
+        refused: Place,
+        mut footings: Vec<Footing>,
+    ) {
+        let Some(it) = self.by_peer.get_mut(&peer).filter(|it| now < it.lifeline_until) else {
+            return;
+        };
+        let is_news = it.went_back_from.is_none_or(|it| it.start != refused.start || it < refused);
+        if let Some(cursor) = it.cursors.get_mut(&self.me).filter(|_| is_news) {
+            footings.truncate(MARKS_MAX);
+            it.went_back_from =
+                mem::replace(&mut cursor.footings, footings).last().map(|it| it.place);
+            it.pending.insert(self.me, now);
         }
     }
 
@@ -409,5 +434,31 @@ impl Cursor {
         }
         self.footings.drain(..self.footings.len().saturating_sub(MARKS_MAX));
         step
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_fleet::IncarnationId;
+
+    use super::*;
+
+    #[test]
+    fn only_a_lifeline_goes_back_and_only_once_for_each_gap() {
+        let (me, peer, now) = (MemberId(0), MemberId(1), Duration::ZERO);
+        let place = |sequence| Place { start: IncarnationId(1), sequence };
+        let at = |sequence| vec![Footing { place: place(sequence), keys: 1 }];
+        // Gives where the next push begins, if all up to `sent` has gone and the peer is stuck at 5.
+        let after_gap = |all: &mut Subscribers, sent, refused| {
+            all.subscribe(peer, &MemberSet::new(), [(me, Pace::Live, at(sent))].into_iter());
+            all.go_back(now, peer, place(refused), at(5));
+            all.by_peer[&peer].cursors[&me].footings.clone()
+        };
+        let mut all = Subscribers::new(me);
+        assert_eq!(after_gap(&mut all, 20, 15), at(20));
+        all.by_peer.get_mut(&peer).unwrap().lifeline_until = LIFELINE_LASTS;
+        assert_eq!(after_gap(&mut all, 20, 15), at(5));
+        assert_eq!(after_gap(&mut all, 30, 20), at(30), "that has been sent again");
+        assert_eq!(after_gap(&mut all, 40, 40), at(5));
     }
 }
