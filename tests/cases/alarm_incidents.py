@@ -279,10 +279,13 @@ def two_hundred_stops_of_a_large_group_cost_a_node_little_more_than_one_stop(sit
     register["people.csv"] += "".join(f"s{it},Lead,supervisor,,\n" for it in range(32))
     first_week.found(site, register)
 
-    def cost_after(requests: list[dict[str, str]]) -> float:
+    def order(requests: list[dict[str, str]]) -> None:
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(lambda it: decide(site, it[1], f"s{it[0] % 32}"), enumerate(requests)))
         until("every verdict", lambda: not site.get("/v1/pending?stale=true")["pending"], 240)
+
+    def cost_after(requests: list[dict[str, str]]) -> float:
+        order(requests)
         time.sleep(5)
         before = processor_seconds(site, "p002")
         time.sleep(20)
@@ -290,7 +293,9 @@ def two_hundred_stops_of_a_large_group_cost_a_node_little_more_than_one_stop(sit
 
     crews = [{"kind": "lockout_and_dispatch", "turbine": f"W{it}", "crew": f"K{it}"} for it in numbers]
     stops = [{"kind": "stop_work", "group": "north", "reason": f"gale {it}"} for it in range(200)]
-    one, many = cost_after(crews + stops[:1]), cost_after(stops[1:])
+    # A stop that overtook a crew's request would have it refused.
+    order(crews)
+    one, many = cost_after(stops[:1]), cost_after(stops[1:])
     count = sum(it["kind"] == "work_stopped" for it in raised(site, "p002"))
     return count == len(stops) and many < 3 * one, f"in 20 s, one stop took {one:.1f} s, and {count} took {many:.1f} s"
 
