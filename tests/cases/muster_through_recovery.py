@@ -229,7 +229,12 @@ def key_that_a_refounding_puts_in_doubt_signs_only_what_protects(fleet):
     p1 = refound_without(fleet, work)
     until("the doubt", lambda: "in_doubt" in attempt(p1, "extend C1 --due-in 60 @sam")[1])
     do(p1, "roll-call start @sam", "transfer ann --to unknown @sam", "isolated T1 --no-longer @ann")
-    alarm = until("an alarm", lambda: get(p1, "/v1/alarms?stale=true")["raised"])[0]["id"]
+
+    def raised_by_ann():
+        # The plant's silence raises another, which ends within seconds and then needs no acknowledgement.
+        return [it for it in get(p1, "/v1/alarms?stale=true")["raised"] if "ann says" in it["detail"]]
+
+    alarm = until("Ann's alarm", raised_by_ann)[0]["id"]
     lines = f"acknowledge {alarm}", f"transfer {EVERYONE} --to ashore", "roll-call end --anyway"
     taken = [line for line in lines if "in_doubt" not in attempt(p1, f"{line} @sam")[1]]
     holds(not taken, f"Sam's key is in doubt, and these were not refused for that: {taken}")

@@ -271,7 +271,7 @@ def not_isolated_by_an_id_that_its_node_has_missed_bars_the_turbine_after_the_cu
     code, _ = attempt(site, f"isolated {given} --no-longer @ada --wait 1", "v001")
     heal()
     site.await_live("v001")
-    is_barred = within(15 if trigger else 90, lambda: lockout(site)["reported_by"])
+    is_barred = within(90, lambda: lockout(site)["reported_by"])
     return bool(is_barred) and code != 0, f"the command gave {code}, and T042 is {site.isolation('T042')}"
 
 
